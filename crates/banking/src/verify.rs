@@ -1,47 +1,34 @@
 //! Audits: data directories, exports, statements and receipts offline, and running validators against the proved chain.
 
 mod live;
-mod proof_rebuild;
 mod receipts;
+mod saved_file;
 mod source;
 mod statement;
+mod validators;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{ChainVerifier, ProofVerifier};
-use delmora_storage::ColdStoreConfig;
 use delmora_types::{
     CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, Header,
     MemoryLedger, Slot, Verifier,
 };
-use url::Url;
 
 pub use self::live::{
-    SavedSlot, ValidatorCheck, compare_validators, confirm_chain_hashes, confirm_outcomes_roots,
-    confirm_saved_slots,
+    SavedSlot, confirm_chain_hashes, confirm_outcomes_roots, confirm_saved_slots,
 };
-pub use self::proof_rebuild::rebuild_proofs;
 pub use self::receipts::{ReceiptReport, confirm_receipts, verify_receipts};
-use self::source::{Item, Source};
-pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
+pub use self::saved_file::{SavedFile, SavedFileKind};
+pub use self::source::ChainSource;
+use self::source::Item;
+pub use self::statement::{PaymentStatus, StatementReport, verify_statement};
+pub use self::validators::{ValidatorCheck, compare_validators};
 use crate::anchors::verify_anchors;
-use crate::export::{Coverage, EMPTY_EXPORT, EXPORT_VERSIONS, OmittedBlock};
-use crate::output::{create_progress_bar, read_prefix};
-use crate::statement::EMPTY_STATEMENT;
-
-/// Returns whether `path` is the export or statement of a range without slots, which proves nothing.
-pub fn is_empty_export(path: &Path) -> bool {
-    let is_empty = |content: Vec<u8>| {
-        [EMPTY_EXPORT, EMPTY_STATEMENT]
-            .iter()
-            .any(|line| line.as_bytes().trim_ascii() == content.trim_ascii())
-    };
-    let max_bytes = EMPTY_STATEMENT.len() + "\r".len();
-    (path.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() <= max_bytes as u64)
-        && read_prefix(path, max_bytes).is_ok_and(is_empty)
-}
+use crate::export::{Coverage, EXPORT_VERSIONS, OmittedBlock};
+use crate::output::create_progress_bar;
 
 /// What the audit of one data directory or export established.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,15 +41,6 @@ pub struct AuditReport {
     pub last_saved_slot: Option<SavedSlot>,
     /// The last slot whose outcomes are proved. In a data directory, no anchor covers the last window yet.
     pub proved_slot: Slot,
-}
-
-/// Options of [`audit_chains`].
-#[derive(Clone, Debug, Default)]
-pub struct AuditOptions {
-    /// Check every transfer's signature and recompute the outcomes. Memory then grows with the number of transfers.
-    pub replay: bool,
-    /// The cold stores that hold the older segments: one for all data directories, or one for each in order.
-    pub cold_store_urls: Vec<Url>,
 }
 
 /// Recomputes the outcomes from slot 1 (R7) and checks every transfer's signature (S2).
@@ -105,8 +83,7 @@ impl Replay {
 }
 
 struct Audit<'a> {
-    path: &'a Path,
-    source: Source,
+    source: ChainSource,
     verifier: &'a ProofVerifier,
     chain: ChainVerifier,
     /// The verified block that has not been compared with the other sources yet.
@@ -118,15 +95,10 @@ struct Audit<'a> {
 }
 
 impl<'a> Audit<'a> {
-    fn open(
-        path: &'a Path,
-        verifier: &'a Arc<ProofVerifier>,
-        cold_store: Option<&ColdStoreConfig>,
-    ) -> Result<Self> {
-        let mut source = Source::open(path, verifier.get_genesis(), cold_store)?;
+    fn open(mut source: ChainSource, verifier: &'a Arc<ProofVerifier>) -> Result<Self> {
         let item = source.read_item(verifier)?;
-        let first_slot = match (&source, &item) {
-            (Source::Export { .. }, Some(Item::Block(block, _))) => block.link.slot,
+        let first_slot = match &item {
+            Some(Item::Block(block, _)) if source.is_export() => block.link.slot,
             _ => Slot(1),
         };
         let report = AuditReport {
@@ -136,7 +108,6 @@ impl<'a> Audit<'a> {
             proved_slot: Slot(0),
         };
         let mut audit = Self {
-            path,
             source,
             verifier,
             chain: ChainVerifier::new(verifier.clone(), first_slot),
@@ -149,7 +120,7 @@ impl<'a> Audit<'a> {
         Ok(audit)
     }
 
-    fn advance(&mut self) -> Result<()> {
+    fn read_next_item(&mut self) -> Result<()> {
         let item = self.source.read_item(self.verifier)?;
         self.accept_item(item)
     }
@@ -203,7 +174,7 @@ impl<'a> Audit<'a> {
             }
             Some(Item::Anchors(_)) => bail!("the anchors line precedes the trailer"),
             None => ensure!(
-                !matches!(self.source, Source::Export { .. }),
+                !self.source.is_export(),
                 "the export ends after slot {last_slot} without its trailer, so it is truncated"
             ),
         }
@@ -212,28 +183,19 @@ impl<'a> Audit<'a> {
 }
 
 /// Verifies data directories and JSON Lines exports, and requires that they agree in
-/// every slot that they share.
+/// every slot that they share. `is_replay` also checks every transfer's signature and recomputes the
+/// outcomes. Memory then grows with the number of transfers.
 pub fn audit_chains(
     verifier: &Arc<ProofVerifier>,
-    paths: &[PathBuf],
-    options: &AuditOptions,
+    sources: Vec<ChainSource>,
+    is_replay: bool,
 ) -> Result<Vec<AuditReport>> {
-    let (urls, directory_count) = (
-        &options.cold_store_urls,
-        paths.iter().filter(|path| path.is_dir()).count(),
-    );
-    ensure!(
-        urls.len() <= 1 || urls.len() == directory_count,
-        "--cold-store is given {} times; expected once, or once for each of the {directory_count} directories",
-        urls.len()
-    );
-    let mut cold_stores = urls.iter().cycle().map(source::build_cold_store_config);
-    let audits = paths.iter().map(|path| {
-        let cold_store = path.is_dir().then(|| cold_stores.next()).flatten();
-        Audit::open(path, verifier, cold_store.as_ref()).with_context(|| path.display().to_string())
+    let paths = Vec::from_iter(sources.iter().map(|source| source.path.clone()));
+    let audits = sources.into_iter().zip(&paths).map(|(source, path)| {
+        Audit::open(source, verifier).with_context(|| path.display().to_string())
     });
     let mut audits = audits.collect::<Result<Vec<_>>>()?;
-    let mut replay = options.replay.then(|| Replay::new(verifier.get_genesis()));
+    let mut replay = is_replay.then(|| Replay::new(verifier.get_genesis()));
     let progress = create_progress_bar(
         audits
             .iter()
@@ -242,16 +204,15 @@ pub fn audit_chains(
             .unwrap_or(0),
         "slots",
     );
-    let mut previous: Option<(ChainLink, &Path)> = None;
+    let mut previous: Option<(ChainLink, &PathBuf)> = None;
     // The sources advance in slot order, so one remembered link suffices to compare them.
-    while let Some(audit) = audits
-        .iter_mut()
-        .filter(|audit| audit.current.is_some())
-        .min_by_key(|audit| audit.chain.get_last_slot())
+    while let Some((audit, path)) = (audits.iter_mut().zip(&paths))
+        .filter(|(audit, _)| audit.current.is_some())
+        .min_by_key(|(audit, _)| audit.chain.get_last_slot())
     {
         let (block, name) = (
             audit.current.as_ref().expect("the filter requires a block"),
-            audit.path.display(),
+            path.display(),
         );
         let ChainLink {
             slot, chain_hash, ..
@@ -269,10 +230,10 @@ pub fn audit_chains(
                     .check_block(block)
                     .with_context(|| format!("{name}: slot {slot}"))?;
             }
-            previous = Some((block.link, audit.path));
+            previous = Some((block.link, path));
             progress.inc(1);
         }
-        audit.advance().with_context(|| name.to_string())?;
+        audit.read_next_item().with_context(|| name.to_string())?;
     }
     let finish_audit = |Audit { report, chain, .. }| AuditReport {
         proved_slot: if replay.is_some() {

@@ -6,6 +6,7 @@ pub mod reconcile;
 pub mod statement;
 pub mod transfer;
 pub mod verify;
+mod verify_validators;
 
 use std::fmt::{Debug, Display};
 use std::path::PathBuf;

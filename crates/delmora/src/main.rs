@@ -15,6 +15,7 @@ mod load;
 mod logging;
 mod override_signing_floor;
 mod scenario_arguments;
+mod stored_archive;
 mod testbed;
 mod validator;
 

@@ -1,30 +1,15 @@
-//! Compares what running validators or saved files state with the proved chain.
+//! Compares what saved files state with the proved chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::Error;
-use delmora_types::api::Status;
-use delmora_types::{FinalizedBlock, Hash, Header, Slot, SlotProof, ValidatorIndex};
-use futures_util::future::{join_all, ready};
+use delmora_types::{FinalizedBlock, Hash, Header, Slot, SlotProof};
+use futures_util::future::ready;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::network::Network;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
-
-/// How one validator's stated chain hash relates to the proved chain.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ValidatorCheck {
-    /// It matches at this slot, and so at every earlier one.
-    Agrees(Slot),
-    /// It contradicts the proved chain at this slot.
-    Disagrees(Slot),
-    /// It states a slot that no validator has proved.
-    Unproved(Slot),
-    /// It gave no status, for this reason.
-    Unreachable(String),
-}
 
 /// What a saved file states about one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,63 +65,6 @@ impl SavedSlot {
             }
         }
     }
-}
-
-/// Checks the status of every configured validator.
-pub async fn compare_validators(
-    network: &Network,
-) -> Result<BTreeMap<ValidatorIndex, ValidatorCheck>> {
-    let client = network.start_client()?;
-    let validators: Vec<_> = network
-        .client_config
-        .endpoints
-        .iter()
-        .map(|endpoint| endpoint.validator)
-        .collect();
-    let statuses = join_all(
-        validators
-            .iter()
-            .map(|&validator| client.get_status(validator)),
-    )
-    .await;
-    // Honest validators are within a window of the tip; waiting for a later slot would only time out.
-    let max_slot =
-        client.get_finalized_slot().await? + client.get_genesis().get_parameters().window;
-    let mut proved_hashes =
-        BTreeMap::from([(Slot(0), Some(client.get_genesis().get_network_id()))]);
-    let mut checks = BTreeMap::new();
-    for (validator, status) in validators.into_iter().zip(statuses) {
-        let Status {
-            finalized_slot: slot,
-            chain_hash,
-            ..
-        } = match status {
-            Ok(status) => status,
-            Err(Error::Unavailable { last_failure }) => {
-                checks.insert(validator, ValidatorCheck::Unreachable(last_failure));
-                continue;
-            }
-            Err(error) => return Err(error.into()),
-        };
-        if slot <= max_slot && !proved_hashes.contains_key(&slot) {
-            let block = client.follow_blocks(slot, Some(slot)).next_block().await;
-            if let Err(error @ Error::Unauthorized { .. }) = block {
-                return Err(error)
-                    .context("comparing validators reads blocks, which requires the role auditor");
-            }
-            proved_hashes.insert(
-                slot,
-                block.ok().flatten().map(|block| block.link.chain_hash),
-            );
-        }
-        let check = match proved_hashes.get(&slot).copied().flatten() {
-            Some(proved_hash) if proved_hash == chain_hash => ValidatorCheck::Agrees(slot),
-            Some(_) => ValidatorCheck::Disagrees(slot),
-            None => ValidatorCheck::Unproved(slot),
-        };
-        checks.insert(validator, check);
-    }
-    Ok(checks)
 }
 
 /// Requires that a certified header anchors each of `chain_hashes` (G7).

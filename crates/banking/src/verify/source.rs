@@ -1,28 +1,17 @@
 //! Stored blocks: a validator's archive or an export.
 
-use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_storage::{ArchiveReader, ColdStoreConfig};
-use delmora_types::governance::Governance;
-use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
+use delmora_types::governance::{ConfigurationProof, Governance};
 use delmora_types::{FinalizedBlock, Genesis, Slot};
-use url::Url;
 
+use super::saved_file::SavedFile;
 use crate::anchors::AnchorLine;
-use crate::carried_proofs::{MAX_CARRIED_BYTES, accept_line};
+use crate::carried_proofs::accept_line;
 use crate::export::{BlockLine, OmittedBlock, Trailer};
-use crate::receipt_file::iter_lines;
-
-pub(super) fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
-    ColdStoreConfig {
-        url: url.clone(),
-        local_budget_bytes: u64::MAX,
-        options: Default::default(),
-    }
-}
+use crate::output::create_progress_bar;
 
 #[expect(clippy::large_enum_variant, reason = "most items are blocks")]
 pub(super) enum Item {
@@ -32,9 +21,9 @@ pub(super) enum Item {
     Anchors(AnchorLine),
 }
 
-pub(super) enum Source {
+enum Reader {
     Archive {
-        reader: Box<ArchiveReader>,
+        read_block: Box<dyn Fn(Slot) -> Result<FinalizedBlock>>,
         governance: Governance,
         next_slot: Slot,
         last_slot: Slot,
@@ -44,49 +33,79 @@ pub(super) enum Source {
     },
 }
 
-/// Yields the numbered lines of an export or a statement.
-pub(super) fn iter_export_lines(file: File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
-    iter_lines(file, MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES)
+/// Consecutive blocks that are not verified yet.
+pub struct ChainSource {
+    /// For messages.
+    pub path: PathBuf,
+    reader: Reader,
 }
 
-impl Source {
-    pub fn open(
+impl ChainSource {
+    /// Returns the blocks of the slots from 1 through `last_slot`.
+    pub fn from_archive(
         path: &Path,
         genesis: &Genesis,
-        cold_store: Option<&ColdStoreConfig>,
-    ) -> Result<Self> {
-        if path.metadata()?.is_dir() {
-            let reader = Box::new(ArchiveReader::open(path, cold_store)?);
-            let first_slot = reader.read_first_local_slot()?;
-            ensure!(
-                cold_store.is_some() || first_slot == Slot(1),
-                "the blocks before slot {first_slot} are not in this directory; pass the validator's cold store with --cold-store URL"
-            );
-            return Ok(Self::Archive {
-                last_slot: reader.read_last_slot()?,
-                reader,
-                next_slot: Slot(1),
+        last_slot: Slot,
+        read_block: impl Fn(Slot) -> Result<FinalizedBlock> + 'static,
+    ) -> Self {
+        Self {
+            path: path.to_owned(),
+            reader: Reader::Archive {
+                read_block: Box::new(read_block),
                 governance: Governance::from_genesis(genesis),
-            });
+                next_slot: Slot(1),
+                last_slot,
+            },
         }
-        Ok(Self::Export {
-            lines: Box::new(iter_export_lines(File::open(path)?)),
-        })
+    }
+
+    /// Returns the blocks of a JSON Lines export.
+    pub fn from_export(file: SavedFile) -> Self {
+        Self {
+            path: file.path.clone(),
+            reader: Reader::Export {
+                lines: Box::new(file.into_lines()),
+            },
+        }
+    }
+
+    /// Returns whether this is an export, which ends with a trailer.
+    pub fn is_export(&self) -> bool {
+        matches!(self.reader, Reader::Export { .. })
     }
 
     /// Returns the number of slots, or 0 for an export, whose length is unknown until its end.
-    pub fn estimate_slot_count(&self) -> u64 {
-        match self {
-            Self::Archive { last_slot, .. } => last_slot.0,
-            Self::Export { .. } => 0,
+    pub(super) fn estimate_slot_count(&self) -> u64 {
+        match self.reader {
+            Reader::Archive { last_slot, .. } => last_slot.0,
+            Reader::Export { .. } => 0,
         }
     }
 
+    /// Passes each configuration proof that the blocks yield (G6) to `visit` with its number, once
+    /// it is verified from `genesis`.
+    pub fn visit_configuration_proofs(
+        mut self,
+        genesis: &Genesis,
+        mut visit: impl FnMut(u64, &ConfigurationProof) -> Result<()>,
+    ) -> Result<()> {
+        let (verifier, mut number) = (ProofVerifier::new(genesis.clone()), 0);
+        let progress_bar = create_progress_bar(self.estimate_slot_count(), "slots");
+        while self.read_item(&verifier)?.is_some() {
+            for proof in verifier.list_proofs(number) {
+                number += 1;
+                visit(number, &proof)?;
+            }
+            progress_bar.inc(1);
+        }
+        Ok(())
+    }
+
     /// Also adds the configuration proofs that the item carries or completes to `verifier`.
-    pub fn read_item(&mut self, verifier: &ProofVerifier) -> Result<Option<Item>> {
-        match self {
-            Self::Archive {
-                reader,
+    pub(super) fn read_item(&mut self, verifier: &ProofVerifier) -> Result<Option<Item>> {
+        match &mut self.reader {
+            Reader::Archive {
+                read_block,
                 governance,
                 next_slot,
                 last_slot,
@@ -94,16 +113,14 @@ impl Source {
                 if next_slot > last_slot {
                     return Ok(None);
                 }
-                let block = reader
-                    .read_block(*next_slot)
-                    .with_context(|| format!("slot {next_slot}"))?;
+                let block = read_block(*next_slot).with_context(|| format!("slot {next_slot}"))?;
                 verifier
                     .add_proofs(governance.replay_block(&block).as_slice())
                     .with_context(|| format!("slot {next_slot}"))?;
                 *next_slot = next_slot.next();
                 Ok(Some(Item::Block(block, Vec::new())))
             }
-            Self::Export { lines } => {
+            Reader::Export { lines } => {
                 let parse_line = |(number, line): (u64, Vec<u8>)| {
                     parse_item(&line, verifier).with_context(|| format!("line {number}"))
                 };

@@ -1,9 +1,7 @@
 //! Verifies a saved statement offline, and what it proves about the rows of a transfer file.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io::Write;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{ProofVerifier, compute_horizon_ms};
@@ -13,15 +11,14 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use super::live::SavedSlot;
-use super::source::iter_export_lines;
+use super::saved_file::SavedFile;
 use crate::anchors::{AnchorLine, verify_anchors};
 use crate::carried_proofs::{add_carried_proofs, parse_line};
 use crate::export::Coverage;
 use crate::input::Row;
 use crate::network::Network;
-use crate::output::read_prefix;
 use crate::range::{Range, TimeRange};
-use crate::statement::{BoundaryProofs, STATEMENT_OUTPUT, StatementLine, StatementReader};
+use crate::statement::{BoundaryProofs, StatementLine, StatementReader};
 use crate::text::escape_cell;
 use crate::time::TimeMs;
 
@@ -151,19 +148,13 @@ impl StatementReport {
     }
 }
 
-/// Returns whether `path` starts like a statement in JSON Lines.
-pub fn is_statement_file(path: &Path) -> bool {
-    let expected = STATEMENT_OUTPUT.prefix.as_bytes();
-    path.is_file() && read_prefix(path, expected.len()).is_ok_and(|prefix| prefix == expected)
-}
-
 /// Verifies the statement at `path`. `load_rows` receives its member and returns the rows to look for.
 pub fn verify_statement(
     verifier: &ProofVerifier,
-    path: &Path,
+    file: SavedFile,
     load_rows: impl FnOnce(MemberId) -> Result<Vec<Row>>,
 ) -> Result<StatementReport> {
-    let mut lines = iter_export_lines(File::open(path)?);
+    let mut lines = file.into_lines();
     let (number, line) = lines.next().context("the file is empty")??;
     let StatementLine {
         frame: StatementFrame::Start(start),

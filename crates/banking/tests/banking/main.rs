@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use delmora_banking::input::{InputOptions, TransferFile};
 use delmora_banking::network::Network;
+use delmora_banking::verify::{AuditReport, ChainSource, SavedFile, audit_chains};
 use delmora_client::mock::MockNetwork;
 use delmora_client::{ClientConfig, ProofVerifier};
 use delmora_types::{Genesis, MemberId};
@@ -43,6 +44,19 @@ fn parse_text(genesis: &Genesis, text: &str) -> TransferFile {
         get_batch_options("january")
     };
     TransferFile::parse(text.as_bytes(), genesis, &options).unwrap()
+}
+
+fn open_saved_file(path: impl AsRef<std::path::Path>) -> SavedFile {
+    SavedFile::open(path.as_ref()).unwrap()
+}
+
+fn audit_export(
+    verifier: &Arc<ProofVerifier>,
+    path: impl AsRef<std::path::Path>,
+    is_replay: bool,
+) -> anyhow::Result<Vec<AuditReport>> {
+    let source = ChainSource::from_export(open_saved_file(path));
+    audit_chains(verifier, vec![source], is_replay)
 }
 
 fn create_verifier(genesis: &Genesis) -> Arc<ProofVerifier> {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use delmora_banking::receipt_file::read_receipt_rows;
-use delmora_banking::verify::{AuditOptions, audit_chains, verify_receipts, verify_statement};
+use delmora_banking::verify::{verify_receipts, verify_statement};
 use uuid::Uuid;
 
 use super::*;
@@ -19,12 +19,12 @@ fn load_sample(version: &str) -> (PathBuf, Genesis) {
 
 /// Returns the number of applied transfers in the export of `directory`.
 fn replay_export(directory: &Path, genesis: &Genesis) -> u64 {
-    let options = AuditOptions {
-        replay: true,
-        ..AuditOptions::default()
-    };
-    let paths = [directory.join("export.jsonl")];
-    let reports = audit_chains(&create_verifier(genesis), &paths, &options).unwrap();
+    let reports = audit_export(
+        &create_verifier(genesis),
+        directory.join("export.jsonl"),
+        true,
+    )
+    .unwrap();
     reports[0].coverage.applied_count
 }
 
@@ -82,7 +82,10 @@ fn files_that_version_1_paid_keep_their_ids() {
 fn a_version_1_statement_verifies() {
     let (directory, genesis) = load_sample("statement-v1");
     let path = directory.join("statement.jsonl");
-    let report = verify_statement(&create_verifier(&genesis), &path, |_| Ok(Vec::new())).unwrap();
+    let report = verify_statement(&create_verifier(&genesis), open_saved_file(&path), |_| {
+        Ok(Vec::new())
+    })
+    .unwrap();
     assert_eq!(report.coverage.applied_count, 2);
 }
 
@@ -164,7 +167,9 @@ fn statements_of_a_time_range_verify_before_and_after_the_switch_to_version_3() 
     let (directory, genesis) = load_sample("upgraded-v3");
     for (name, expected_count) in [("0.2.0", 5), ("0.3.0", 2), ("salted", 5)] {
         let path = directory.join(format!("statement-{name}.jsonl"));
-        let report = verify_statement(&create_verifier(&genesis), &path, |_| Ok(Vec::new()));
+        let report = verify_statement(&create_verifier(&genesis), open_saved_file(&path), |_| {
+            Ok(Vec::new())
+        });
         assert_eq!(
             report.unwrap().coverage.applied_count,
             expected_count,
@@ -186,7 +191,7 @@ fn stored_proofs_lead_across_the_switch_to_version_3() {
 fn a_version_3_export_verifies_with_its_omitted_block() {
     let (directory, genesis) = load_sample("export-v3");
     let paths = [directory.join("export.jsonl")];
-    let reports = audit_chains(&create_verifier(&genesis), &paths, &AuditOptions::default());
+    let reports = audit_export(&create_verifier(&genesis), &paths[0], false);
     let coverage = reports.unwrap()[0].coverage;
     let (first_slot, last_slot) = coverage.slots.unwrap();
     assert_eq!(coverage.block_count, last_slot.0 - first_slot.0);

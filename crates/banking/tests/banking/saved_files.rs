@@ -12,8 +12,7 @@ use delmora_banking::reconcile::{Comparison, reconcile_member};
 use delmora_banking::statement::{CSV_STATEMENT_OUTPUT, export_statement};
 use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{
-    AuditOptions, StatementReport, audit_chains, confirm_outcomes_roots, is_empty_export,
-    verify_receipts, verify_statement,
+    SavedFileKind, StatementReport, confirm_outcomes_roots, verify_receipts, verify_statement,
 };
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{FinalizedBlock, Signature, Slot, TransferBody};
@@ -47,11 +46,11 @@ fn verify_text(text: &str, verifier: &Arc<ProofVerifier>) -> anyhow::Result<()> 
     let file = write_file(text);
     let verifier = create_verifier(verifier.get_genesis());
     if text.starts_with("{\"start\"") {
-        verify_statement(&verifier, file.path(), |_| Ok(Vec::new())).map(drop)
+        verify_statement(&verifier, open_saved_file(&file), |_| Ok(Vec::new())).map(drop)
     } else if text.starts_with("{\"version\"") {
         verify_receipts(&verifier, file.path(), None).map(drop)
     } else {
-        audit_chains(&verifier, &[file.path().into()], &AuditOptions::default()).map(drop)
+        audit_export(&verifier, &file, false).map(drop)
     }
 }
 
@@ -200,7 +199,10 @@ async fn validators_confirm_only_the_true_outcomes_root() {
 fn a_statement_reports_only_its_proved_period() {
     let (text, verifier) = load_sample("upgraded-v3/statement-0.3.0.jsonl");
     let verify_report = |text: &str| {
-        verify_statement(&verifier, write_file(text).path(), |_| Ok(Vec::new())).unwrap()
+        verify_statement(&verifier, open_saved_file(write_file(text)), |_| {
+            Ok(Vec::new())
+        })
+        .unwrap()
     };
     let genuine = verify_report(&text);
     let to_ms = genuine.coverage.time_range.unwrap().to_ms.unwrap();
@@ -224,7 +226,7 @@ fn a_statement_reports_only_its_proved_period() {
     );
     let forged = write_file(text.replacen("}\n", &label, 1));
     assert!(
-        !verify_statement(&verifier, forged.path(), |_| Ok(Vec::new()))
+        !verify_statement(&verifier, open_saved_file(&forged), |_| Ok(Vec::new()))
             .unwrap()
             .covers_time_range()
     );
@@ -312,6 +314,8 @@ async fn a_range_without_slots_gives_a_file_that_says_so() {
     )
     .await
     .unwrap();
+    let is_empty_export =
+        |path: &std::path::Path| open_saved_file(path).get_kind() == SavedFileKind::Empty;
     assert!(is_empty_export(blocks.path()) && is_empty_export(statement.path()));
     for content in ["", "{\"slot\":null}\n\n\n\n\n{\"slot\":1}"] {
         assert!(!is_empty_export(write_file(content).path()));

@@ -4,10 +4,10 @@ use delmora_banking::export::{ExportFormat, export_blocks};
 use delmora_banking::range::Range;
 use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_range};
 use delmora_banking::time::TimeMs;
-use delmora_banking::verify::{AuditOptions, ValidatorCheck, audit_chains, compare_validators};
+use delmora_banking::verify::{ChainSource, ValidatorCheck, audit_chains, compare_validators};
 use delmora_client::mock::Behavior;
 use delmora_types::{
-    CertifiedBlock, ChainStep, FinalizedBlock, IndexUpdate, Outcome, Slot, ValidatorIndex,
+    ChainStep, FinalizedBlock, IndexUpdate, MemoryLedger, Outcome, Slot, ValidatorIndex,
 };
 
 use super::*;
@@ -246,13 +246,10 @@ async fn an_export_verifies_offline_and_any_alteration_fails() {
     let audit_text = |text: &str, replay| {
         let path = directory.path().join("export.jsonl");
         std::fs::write(&path, text).unwrap();
-        audit_chains(
+        audit_export(
             &create_verifier(network.verifier.get_genesis()),
-            &[path],
-            &AuditOptions {
-                replay,
-                cold_store_urls: Vec::new(),
-            },
+            path,
+            replay,
         )
         .map_err(|error| format!("{error:#}"))
     };
@@ -306,44 +303,21 @@ async fn an_export_verifies_offline_and_any_alteration_fails() {
 #[tokio::test]
 async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
     let (mock, network) = start_network().await;
-    let directory = tempfile::tempdir().unwrap();
-    let write_archive = |name: &str, blocks: &[CertifiedBlock]| {
-        let path = directory.path().join(name);
-        let data_directory = delmora_storage::DataDirectory::open(
-            &path,
-            &network.verifier.get_genesis().get_network_id(),
-            &mock.keys.validator_keys[0].get_public_key(),
-        )
-        .unwrap();
-        let mut ledger = delmora_storage::Ledger::open(
-            &data_directory,
-            network.verifier.get_genesis(),
-            Default::default(),
-        )
-        .unwrap();
-        for block in blocks {
-            ledger.append_block(block.clone()).unwrap();
-        }
-        ledger.sync_archive().unwrap();
-        path
+    let genesis = network.verifier.get_genesis();
+    let create_archive = |blocks: &[FinalizedBlock]| {
+        let (blocks, last_slot) = (blocks.to_vec(), Slot(blocks.len() as u64));
+        let read_block = move |slot: Slot| Ok(blocks[slot.0 as usize - 1].clone());
+        ChainSource::from_archive("data".as_ref(), genesis, last_slot, read_block)
     };
     let mut blocks = Vec::new();
     for slot in (1..=12).map(Slot) {
-        let FinalizedBlock {
-            block, certificate, ..
-        } = mock.wait_for_block(slot).await;
-        blocks.push(CertifiedBlock { block, certificate });
+        blocks.push(mock.wait_for_block(slot).await);
     }
-    let paths = [
-        write_archive("long", &blocks),
-        write_archive("short", &blocks[..5]),
-    ];
-    let reports = audit_chains(
-        &create_verifier(network.verifier.get_genesis()),
-        &paths,
-        &AuditOptions::default(),
-    )
-    .unwrap();
+    let audit_with = |other: &[FinalizedBlock]| {
+        let sources = vec![create_archive(&blocks), create_archive(other)];
+        audit_chains(&create_verifier(genesis), sources, false)
+    };
+    let reports = audit_with(&blocks[..5]).unwrap();
     assert_eq!(
         (
             reports[0].coverage.block_count,
@@ -353,13 +327,8 @@ async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
         (12, Slot(4), 5)
     );
 
-    let forked = write_archive("forked", &[mock.certify_fork_of_first_slot()]);
-    let error = audit_chains(
-        &create_verifier(network.verifier.get_genesis()),
-        &[paths[0].clone(), forked],
-        &AuditOptions::default(),
-    )
-    .unwrap_err();
+    let forked = MemoryLedger::new(genesis).append_block(mock.certify_fork_of_first_slot());
+    let error = audit_with(&[forked]).unwrap_err();
     assert!(error.to_string().starts_with("slot 1:"), "{error}");
 }
 
@@ -391,6 +360,32 @@ async fn running_validators_are_compared_with_the_proved_chain() {
 }
 
 #[tokio::test]
+async fn a_validator_that_did_not_answer_itself_is_not_compared() {
+    let (mock, mut network) = start_network().await;
+    mock.wait_for_block(Slot(2)).await;
+    let endpoints = &mut network.client_config.endpoints;
+    endpoints[1].url = endpoints[0].url.clone();
+    endpoints[2].validator = ValidatorIndex(9);
+    let checks = Vec::from_iter(compare_validators(&network).await.unwrap());
+    assert!(
+        matches!(
+            checks[..],
+            [
+                (ValidatorIndex(0), ValidatorCheck::Agrees(_)),
+                (
+                    ValidatorIndex(1),
+                    ValidatorCheck::AnsweredBy(ValidatorIndex(0))
+                ),
+                (ValidatorIndex(2), ValidatorCheck::NotListed),
+                (ValidatorIndex(3), ValidatorCheck::Agrees(_)),
+                (ValidatorIndex(9), ValidatorCheck::NotInSet),
+            ]
+        ),
+        "{checks:?}"
+    );
+}
+
+#[tokio::test]
 async fn an_export_of_a_time_range_has_exactly_its_blocks_also_if_timestamps_decrease() {
     let mock = MockNetwork::start_in_past(4, 600_000).await;
     let network = connect_network(&mock);
@@ -408,11 +403,7 @@ async fn an_export_of_a_time_range_has_exactly_its_blocks_also_if_timestamps_dec
     let audit_text = |text: &str| {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
-        audit_chains(
-            &create_verifier(&mock.keys.genesis),
-            &[file.path().into()],
-            &AuditOptions::default(),
-        )
+        audit_export(&create_verifier(&mock.keys.genesis), file, false)
     };
     let coverage = audit_text(&text).unwrap()[0].coverage;
     assert_eq!(

@@ -48,9 +48,11 @@ async fn export_text(network: &Network, range: Range, format: ExportFormat) -> S
 fn verify_text(mock: &MockNetwork, text: &str, rows: &[Row]) -> Result<StatementReport, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, text).unwrap();
-    verify_statement(&create_verifier(&mock.keys.genesis), file.path(), |_| {
-        Ok(rows.to_vec())
-    })
+    verify_statement(
+        &create_verifier(&mock.keys.genesis),
+        open_saved_file(file),
+        |_| Ok(rows.to_vec()),
+    )
     .map_err(|error| format!("{error:#}"))
 }
 

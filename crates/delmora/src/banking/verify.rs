@@ -1,5 +1,6 @@
 //! `delmora verify`.
 
+use std::cell::OnceCell;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,16 +9,19 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Arg, Args};
 use delmora_banking::export::ExportFormat;
 use delmora_banking::input::TransferFile;
+use delmora_banking::network::Network;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
-    AuditOptions, PaymentStatus, SavedSlot, StatementReport, ValidatorCheck, audit_chains,
-    compare_validators, confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts,
-    confirm_saved_slots, is_empty_export, is_statement_file, verify_receipts, verify_statement,
+    ChainSource, PaymentStatus, SavedFile, SavedFileKind, SavedSlot, StatementReport, audit_chains,
+    confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts, confirm_saved_slots,
+    verify_receipts, verify_statement,
 };
-use delmora_client::{Error, ProofVerifier};
+use delmora_client::ProofVerifier;
 use delmora_types::{print_diagnostic, print_line};
 
-use super::{InputArguments, NetworkArguments, OfflineArguments, run_until_interrupt};
+use super::verify_validators::print_validator_checks;
+use super::{InputArguments, OfflineArguments, run_until_interrupt};
+use crate::stored_archive::open_archive;
 
 #[derive(Args)]
 #[command(mut_args(restrict_argument))]
@@ -72,18 +76,39 @@ fn restrict_argument(argument: Arg) -> Arg {
 struct FileVerifier {
     verifier: Arc<ProofVerifier>,
     offline: OfflineArguments,
+    /// The config file is read once, so that it may be a pipe.
+    network: OnceCell<Network>,
 }
 
 impl FileVerifier {
     fn new(offline: OfflineArguments) -> Result<Self> {
-        let verifier = offline.load_verifier()?.create_file_verifier().into();
-        Ok(Self { verifier, offline })
+        let network = OnceCell::new();
+        let verifier = match offline.network.config {
+            Some(_) => {
+                let loaded = offline.network.load_network()?;
+                network.get_or_init(|| loaded).verifier.clone()
+            }
+            None => offline.load_verifier()?,
+        };
+        Ok(Self {
+            verifier: verifier.create_file_verifier().into(),
+            offline,
+            network,
+        })
+    }
+
+    fn load_network(&self) -> Result<&Network> {
+        if let Some(network) = self.network.get() {
+            return Ok(network);
+        }
+        let loaded = self.offline.network.load_network()?;
+        Ok(self.network.get_or_init(|| loaded))
     }
 
     /// Requires that the file at `path` belongs to the validators' chain.
     fn confirm_chain(&self, path: &Path, saved_slots: &[SavedSlot]) -> Result<()> {
-        let network = self.offline.network.load_network()?;
-        run_until_interrupt(confirm_saved_slots(&network, saved_slots), "interrupted")
+        let network = self.load_network()?;
+        run_until_interrupt(confirm_saved_slots(network, saved_slots), "interrupted")
             .with_context(|| path.display().to_string())
     }
 
@@ -102,14 +127,54 @@ impl FileVerifier {
             "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the proofs with which such receipts verify offline"
         );
         let confirm_hashes = || {
-            let network = self.offline.network.load_network()?;
+            let network = self.load_network()?;
             let work = async {
-                confirm_chain_hashes(&network, hashes).await?;
-                confirm_outcomes_roots(&network, roots).await
+                confirm_chain_hashes(network, hashes).await?;
+                confirm_outcomes_roots(network, roots).await
             };
             run_until_interrupt(work, "interrupted")
         };
         confirm_hashes().with_context(|| format!("{cause}, and validators did not confirm it"))
+    }
+}
+
+/// The paths of the command line, opened and sorted by kind.
+#[derive(Default)]
+struct Inputs {
+    empty_exports: Vec<PathBuf>,
+    statements: Vec<SavedFile>,
+    chains: Vec<ChainSource>,
+}
+
+impl Inputs {
+    fn open(files: &FileVerifier, paths: &[PathBuf], cold_store_urls: &[url::Url]) -> Result<Self> {
+        let url_count = cold_store_urls.len();
+        let directory_count = paths.iter().filter(|path| path.is_dir()).count();
+        ensure!(
+            url_count == 0 || directory_count > 0,
+            "--cold-store needs a data directory"
+        );
+        ensure!(
+            url_count <= 1 || url_count == directory_count,
+            "--cold-store is given {url_count} times; expected once, or once for each of the {directory_count} directories"
+        );
+        let (mut inputs, mut cold_store_urls) = (Self::default(), cold_store_urls.iter().cycle());
+        for path in paths {
+            let get_name = || path.display().to_string();
+            if path.is_dir() {
+                let archive =
+                    open_archive(files.verifier.get_genesis(), path, cold_store_urls.next());
+                inputs.chains.push(archive.with_context(get_name)?);
+                continue;
+            }
+            let file = SavedFile::open(path).with_context(get_name)?;
+            match file.get_kind() {
+                SavedFileKind::Empty => inputs.empty_exports.push(file.path),
+                SavedFileKind::Statement => inputs.statements.push(file),
+                SavedFileKind::Export => inputs.chains.push(ChainSource::from_export(file)),
+            }
+        }
+        Ok(inputs)
     }
 }
 
@@ -121,22 +186,17 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(path) = arguments.receipts {
         return print_receipt_report(files, &path, arguments.output.as_deref());
     }
-    let (empty_exports, paths): (Vec<_>, Vec<_>) = arguments
-        .paths
-        .into_iter()
-        .partition(|path| is_empty_export(path));
-    let (statements, paths): (Vec<_>, Vec<_>) =
-        paths.into_iter().partition(|path| is_statement_file(path));
+    let Inputs {
+        empty_exports,
+        mut statements,
+        chains,
+    } = Inputs::open(files, &arguments.paths, &arguments.cold_store)?;
     ensure!(
-        !arguments.replay || !paths.is_empty(),
+        !arguments.replay || !chains.is_empty(),
         "--replay needs a data directory or an export of blocks"
     );
-    ensure!(
-        arguments.cold_store.is_empty() || paths.iter().any(|path| path.is_dir()),
-        "--cold-store needs a data directory"
-    );
     if let Some(unpaid) = arguments.unpaid {
-        let ([statement], [], []) = (&statements[..], &paths[..], &empty_exports[..]) else {
+        let Some(statement) = statements.pop().filter(|_| arguments.paths.len() == 1) else {
             bail!(
                 "--unpaid needs exactly one path, a JSON Lines file from `delmora statement` that is not empty"
             );
@@ -149,21 +209,23 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             path.display()
         );
     }
-    let statement_reports = (statements.iter())
-        .map(|path| build_statement_report(files, path, None))
+    let statement_reports = (statements.into_iter())
+        .map(|file| {
+            Ok((
+                file.path.clone(),
+                build_statement_report(files, file, None)?,
+            ))
+        })
         .collect::<Result<Vec<_>>>()?;
-    let options = AuditOptions {
-        replay: arguments.replay,
-        cold_store_urls: arguments.cold_store,
-    };
-    let reports = audit_chains(&files.verifier, &paths, &options)?;
+    let paths = Vec::from_iter(chains.iter().map(|source| source.path.clone()));
+    let reports = audit_chains(&files.verifier, chains, arguments.replay)?;
     files.confirm_ended_sets()?;
     let has_config = files.offline.network.config.is_some();
-    for (path, report) in statements.iter().zip(statement_reports) {
+    for (path, report) in &statement_reports {
         if has_config {
             files.confirm_chain(path, &report.boundary_slots)?;
         }
-        print_line!("{}", describe_statement(path, &report));
+        print_line!("{}", describe_statement(path, report));
     }
     for (path, report) in paths.iter().zip(reports) {
         // Operators verify data directories while no validator runs.
@@ -192,7 +254,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
 
 fn build_statement_report(
     files: &FileVerifier,
-    path: &Path,
+    file: SavedFile,
     unpaid: Option<(PathBuf, InputArguments)>,
 ) -> Result<StatementReport> {
     let verifier = &*files.verifier;
@@ -201,8 +263,7 @@ fn build_statement_report(
         let Some((path, input)) = unpaid else {
             return Ok(Vec::new());
         };
-        let network =
-            (files.offline.genesis.is_none()).then(|| files.offline.network.load_network().ok());
+        let network = (files.offline.genesis.is_none()).then(|| files.load_network().ok());
         let options = input.into_member_options(
             network
                 .flatten()
@@ -210,8 +271,8 @@ fn build_statement_report(
         );
         Ok(TransferFile::read(&path, &verifier.get_configuration(), &options)?.rows)
     };
-    let name = path.display();
-    let report = verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
+    let name = file.path.display().to_string();
+    let report = verify_statement(verifier, file, load_rows).with_context(|| name.to_string())?;
     files
         .confirm_ended_sets()
         .with_context(|| name.to_string())?;
@@ -235,16 +296,17 @@ fn describe_statement(path: &Path, report: &StatementReport) -> String {
 
 fn print_unpaid_report(
     files: &FileVerifier,
-    path: &Path,
+    file: SavedFile,
     unpaid: (PathBuf, InputArguments),
 ) -> Result<()> {
-    let mut report = build_statement_report(files, path, Some(unpaid))?;
+    let path = &file.path.clone();
+    let mut report = build_statement_report(files, file, Some(unpaid))?;
     let (description, end) = (describe_statement(path, &report), report.times.end);
     let mut extension = Ok(());
     if !files.offline.is_offline() {
         files.confirm_chain(path, &report.boundary_slots)?;
-        let network = files.offline.network.load_network()?;
-        extension = run_until_interrupt(report.extend_to_current_slot(&network), "interrupted")
+        let network = files.load_network()?;
+        extension = run_until_interrupt(report.extend_to_current_slot(network), "interrupted")
             .with_context(|| format!("cannot read the statement from {end} on"));
     }
     print_diagnostic!("{description}");
@@ -273,10 +335,9 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
     let create_file = |path| OutputFile::create(path, ExportFormat::Csv.get_output_kind());
     let mut output = output.map(create_file).transpose()?;
     let listing = output.as_mut().map(|file| file as &mut dyn Write);
-    let network = &files.offline.network;
-    let report = match network.config {
+    let report = match files.offline.network.config {
         Some(_) => run_until_interrupt(
-            confirm_receipts(&network.load_network()?, path, listing),
+            confirm_receipts(files.load_network()?, path, listing),
             "interrupted",
         ),
         None => verify_receipts(&files.verifier, path, listing)
@@ -305,46 +366,4 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
         "{name}: {count} transfers have version 1 receipts, which prove inclusion only, not that they took effect; replace them with `delmora transfer status {name} --receipts {name}`"
     );
     Ok(())
-}
-
-fn print_validator_checks(arguments: &NetworkArguments) -> Result<()> {
-    let checks = run_until_interrupt(
-        compare_validators(&arguments.load_network()?),
-        "interrupted",
-    )?;
-    for (validator, check) in &checks {
-        match check {
-            ValidatorCheck::Agrees(slot) => {
-                print_line!("validator {validator}: agrees with the proved chain at slot {slot}")
-            }
-            ValidatorCheck::Disagrees(slot) => {
-                print_line!("validator {validator}: CONTRADICTS the proved chain at slot {slot}")
-            }
-            ValidatorCheck::Unproved(slot) => {
-                print_line!("validator {validator}: states slot {slot}, which nothing proves")
-            }
-            ValidatorCheck::Unreachable(reason) => {
-                print_line!("validator {validator}: unreachable: {reason}")
-            }
-        }
-    }
-    let failure_count = checks
-        .values()
-        .filter(|check| !matches!(check, ValidatorCheck::Agrees(_)))
-        .count();
-    let message = format!(
-        "validators not confirmed: {failure_count} of {}",
-        checks.len()
-    );
-    let mut last_failure = None;
-    for check in checks.into_values() {
-        match check {
-            ValidatorCheck::Agrees(_) => {}
-            ValidatorCheck::Disagrees(_) | ValidatorCheck::Unproved(_) => bail!(message),
-            ValidatorCheck::Unreachable(reason) => last_failure = Some(reason),
-        }
-    }
-    last_failure.map_or(Ok(()), |last_failure| {
-        Err(Error::Unavailable { last_failure }).context(message)
-    })
 }

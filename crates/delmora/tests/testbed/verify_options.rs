@@ -1,7 +1,9 @@
 //! The options and exit statuses of `verify` and `reconcile`, on saved samples.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
+use std::process::Stdio;
 
 use crate::support::*;
 
@@ -64,6 +66,47 @@ fn an_option_without_effect_and_a_row_without_debtor_are_refused() {
             "delmora {arguments}: {}\n{text}",
             output.status
         );
+    }
+}
+
+#[test]
+fn a_pipe_gives_the_result_of_a_file() {
+    let directory = create_test_directory();
+    let (directory, samples) = (
+        directory.path(),
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../banking/tests/samples"),
+    );
+    for (sample, name, option) in [
+        ("statement-v1", "statement.jsonl", ""),
+        ("v2", "export.jsonl", ""),
+        ("v2", "export.jsonl", "--replay "),
+        ("receipts-v3", "receipts.jsonl", "--receipts "),
+    ] {
+        let sample = samples.join(sample);
+        fs::copy(sample.join("genesis.json"), directory.join("genesis.json")).unwrap();
+        let content = fs::read(sample.join(name)).unwrap();
+        for (content, is_valid) in [(&content[..], true), (&content[..100], false)] {
+            fs::write(directory.join("saved"), content).unwrap();
+            let [from_file, from_pipe] = ["saved", "/dev/stdin"].map(|path| {
+                let arguments = format!("verify --genesis genesis.json {option}{path}");
+                let mut command = build_command(directory, &arguments);
+                command
+                    .stdin(Stdio::piped())
+                    .stdout(Stdio::piped())
+                    .stderr(Stdio::piped());
+                let mut child = command.spawn().unwrap();
+                // The run with the file closes the pipe unread.
+                let _ = child.stdin.take().unwrap().write_all(content);
+                let output = child.wait_with_output().unwrap();
+                let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+                (
+                    output.status.code(),
+                    text.replace(&format!("{path}:"), "FILE:"),
+                )
+            });
+            assert_eq!(from_file.0 == Some(0), is_valid, "{name}: {from_file:?}");
+            assert_eq!(from_pipe, from_file);
+        }
     }
 }
 

@@ -1,0 +1,64 @@
+//! An export or a statement that is opened once, so that it may be a pipe.
+
+use std::fs::File;
+use std::io::{Cursor, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
+
+use crate::carried_proofs::MAX_CARRIED_BYTES;
+use crate::export::EMPTY_EXPORT;
+use crate::receipt_file::iter_lines;
+use crate::statement::{EMPTY_STATEMENT, STATEMENT_OUTPUT};
+
+/// Exceeds the size of an empty export or statement with any line ending.
+const PREFIX_BYTES: usize = 256;
+
+/// What the first bytes of a [`SavedFile`] show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SavedFileKind {
+    /// The export or statement of a range without slots, which proves nothing.
+    Empty,
+    /// The output of `delmora statement`.
+    Statement,
+    /// Anything else, which must be an export of blocks.
+    Export,
+}
+
+/// An open file whose kind is known.
+pub struct SavedFile {
+    /// For messages. It is never opened again.
+    pub path: PathBuf,
+    prefix: Vec<u8>,
+    rest: File,
+}
+
+impl SavedFile {
+    /// Opens `path` and reads its first bytes.
+    pub fn open(path: &Path) -> Result<Self> {
+        let (rest, mut prefix) = (File::open(path)?, Vec::new());
+        (&rest).take(PREFIX_BYTES as u64).read_to_end(&mut prefix)?;
+        let path = path.to_owned();
+        Ok(Self { path, prefix, rest })
+    }
+
+    /// Returns which function verifies this file.
+    pub fn get_kind(&self) -> SavedFileKind {
+        let is_content = |line: &str| line.as_bytes().trim_ascii() == self.prefix.trim_ascii();
+        let is_whole = self.prefix.len() < PREFIX_BYTES;
+        if is_whole && (is_content(EMPTY_EXPORT) || is_content(EMPTY_STATEMENT)) {
+            SavedFileKind::Empty
+        } else if self.prefix.starts_with(STATEMENT_OUTPUT.prefix.as_bytes()) {
+            SavedFileKind::Statement
+        } else {
+            SavedFileKind::Export
+        }
+    }
+
+    /// Yields the numbered lines.
+    pub(super) fn into_lines(self) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+        let reader = Cursor::new(self.prefix).chain(self.rest);
+        iter_lines(reader, MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES)
+    }
+}

@@ -1,0 +1,46 @@
+//! Reads the blocks of a validator's data directory, for audits and repairs.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use delmora_banking::verify::ChainSource;
+use delmora_storage::{ArchiveReader, ColdStoreConfig};
+use delmora_types::{Genesis, Slot};
+use url::Url;
+
+/// Opens the archive of `data_directory`, which must belong to the network of `genesis`.
+pub fn open_archive(
+    genesis: &Genesis,
+    data_directory: &Path,
+    cold_store_url: Option<&Url>,
+) -> Result<ChainSource> {
+    ensure!(data_directory.is_dir(), "it is not a data directory");
+    let cold_store = cold_store_url.map(build_cold_store_config);
+    let reader = ArchiveReader::open(data_directory, cold_store.as_ref())?;
+    let (stored, expected) = (reader.get_network_id(), genesis.get_network_id());
+    ensure!(
+        stored == expected,
+        "it belongs to network_id {stored}, but the genesis has network_id {expected}"
+    );
+    let first_slot = reader.read_first_local_slot()?;
+    ensure!(
+        cold_store.is_some() || first_slot == Slot(1),
+        "the blocks before slot {first_slot} are not in this directory; pass the validator's cold store with --cold-store URL"
+    );
+    let last_slot = reader.read_last_slot()?;
+    let read_block = move |slot| Ok(reader.read_block(slot)?);
+    Ok(ChainSource::from_archive(
+        data_directory,
+        genesis,
+        last_slot,
+        read_block,
+    ))
+}
+
+fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
+    ColdStoreConfig {
+        url: url.clone(),
+        local_budget_bytes: u64::MAX,
+        options: Default::default(),
+    }
+}
