@@ -387,7 +387,14 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         "transfer status receipts.jsonl --config member.toml",
         "finalized: 2",
     );
-    assert_prints(path, "verify --config member.toml", "validator 7: agrees");
+    let output = (build_command(path, "verify --config member.toml").output()).unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.code() == Some(3)
+            && stdout.contains("validator 7: agrees")
+            && stdout.contains("validator 4: not compared: it is not in endpoints"),
+        "{output:?}"
+    );
 
     let (genesis, slot, chain_hash) = (&network.keys.genesis, finality.slot, Hash([1; 32]));
     let signatures = network.keys.sign_message(
