@@ -5,7 +5,9 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use delmora_api::{Api, Backend, BackendError, Config, Limits, Server};
+use delmora_api::{
+    Api, Attester, BackendError, ChainReader, Config, HealthReporter, Limits, Server, Submitter,
+};
 use delmora_fuzz::fixtures::{NETWORK, VERIFIER, build_example_block, sign_checkpoint};
 use delmora_types::api::{StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::*;
@@ -21,40 +23,7 @@ static BLOCK: LazyLock<Arc<FinalizedBlock>> = LazyLock::new(|| Arc::new(build_ex
 /// A chain that halted after [`BLOCK`].
 struct HaltedBackend;
 
-impl Backend for HaltedBackend {
-    fn get_seal_times_ms(&self) -> Vec<u64> {
-        Vec::new()
-    }
-
-    fn get_status(&self) -> Status {
-        Status {
-            health: None,
-            state: ValidatorState::Ready,
-            validator: ValidatorIndex(0),
-            finalized_slot: BLOCK.link.slot,
-            chain_hash: BLOCK.link.chain_hash,
-            signing_floor: Slot(0),
-            peers: Vec::new(),
-        }
-    }
-
-    fn get_unready_reason(&self) -> Option<String> {
-        None
-    }
-
-    fn render_metrics(&self) -> String {
-        String::new()
-    }
-
-    fn submit(
-        &self,
-        _: Vec<Transfer>,
-        _: &delmora_types::Configuration,
-        persisted: oneshot::Sender<()>,
-    ) {
-        let _ = persisted.send(());
-    }
-
+impl ChainReader for HaltedBackend {
     fn look_up_transfers(
         &self,
         keys: &[TransferKey],
@@ -112,16 +81,55 @@ impl Backend for HaltedBackend {
         })
     }
 
-    fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {
-        oneshot::channel().1
-    }
-
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
         Some(sign_checkpoint(&BLOCK.link, &[0, 1]))
     }
 
     fn has_quorum(&self, _: &Checkpoint) -> bool {
         false
+    }
+}
+
+impl HealthReporter for HaltedBackend {
+    fn get_status(&self) -> Status {
+        Status {
+            health: None,
+            state: ValidatorState::Ready,
+            validator: ValidatorIndex(0),
+            finalized_slot: BLOCK.link.slot,
+            chain_hash: BLOCK.link.chain_hash,
+            signing_floor: Slot(0),
+            peers: Vec::new(),
+        }
+    }
+
+    fn get_unready_reason(&self) -> Option<String> {
+        None
+    }
+
+    fn render_metrics(&self) -> String {
+        String::new()
+    }
+}
+
+impl Submitter for HaltedBackend {
+    fn submit_transfers(
+        &self,
+        _: Vec<Transfer>,
+        _: &delmora_types::Configuration,
+        persisted: oneshot::Sender<()>,
+    ) {
+        let _ = persisted.send(());
+    }
+
+    fn get_seal_times_ms(&self) -> Vec<u64> {
+        Vec::new()
+    }
+}
+
+impl Attester for HaltedBackend {
+    fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {
+        oneshot::channel().1
     }
 }
 

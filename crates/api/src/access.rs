@@ -1,4 +1,4 @@
-//! Who a client is and what it may read (`journal/api-access.md`).
+//! Who a client is and what it may read.
 
 use std::fmt;
 use std::net::IpAddr;

@@ -15,55 +15,32 @@ use tokio::sync::oneshot;
 /// A storage failure. The API logs it and answers with a retryable error.
 pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
 
-/// What the API needs from the validator. Only the methods `look_up_*` and `read_*` may block; they
-/// are called on blocking threads.
-pub trait Backend: Send + Sync + 'static {
-    /// Returns the body of `GET /v1/status`.
-    fn get_status(&self) -> Status;
+/// What the API needs from the runtime.
+pub struct Backend {
+    /// Serves lookups, blocks, statements and proofs.
+    pub reader: Arc<dyn ChainReader>,
+    /// Serves the status, the health checks and the metrics.
+    pub health: Arc<dyn HealthReporter>,
+    /// Without it, submissions are answered 503.
+    pub submitter: Option<Arc<dyn Submitter>>,
+    /// Without it, a request that needs an attestation is answered 503.
+    pub attester: Option<Arc<dyn Attester>>,
+}
 
-    /// Returns why a validator that has caught up is not healthy (a halt, its signing floor, a
-    /// storage failure), or `None` if it is healthy.
-    fn get_unready_reason(&self) -> Option<String>;
-
-    /// Returns why the process needs a restart, or `None`.
-    fn get_liveness_failure(&self) -> Option<String> {
-        None
+impl<T: ChainReader + HealthReporter + Submitter + Attester> From<Arc<T>> for Backend {
+    fn from(validator: Arc<T>) -> Self {
+        Self {
+            reader: validator.clone(),
+            health: validator.clone(),
+            submitter: Some(validator.clone()),
+            attester: Some(validator),
+        }
     }
+}
 
-    /// Returns the `health` of `GET /v1/status`.
-    fn get_health(&self) -> Health {
-        Health::default()
-    }
-
-    /// Returns all metrics in the OpenMetrics text format.
-    fn render_metrics(&self) -> String;
-
-    /// Takes transfers that are valid under `configuration`, and keeps each until it appears in a
-    /// finalized block, expires or loses its key. It then calls [`crate::Api::release_quota`].
-    /// Signals `persisted` once they are on disk, and drops it if the write fails.
-    ///
-    /// A block whose [`crate::Api::publish_block`] has begun must not count as such an appearance.
-    /// This call never refuses: the admission quotas bound the bytes outstanding.
-    fn submit(
-        &self,
-        transfers: Vec<Transfer>,
-        configuration: &Configuration,
-        persisted: oneshot::Sender<()>,
-    );
-
-    /// Puts a checked record into a block (G2). It is not durable, so its sender repeats it until
-    /// it is executed.
-    fn submit_record(&self, _record: GovernanceRecord) {}
-
-    /// Returns the calibrated clock (S7), which a wrong wall clock of this validator does not move.
-    fn get_clock_ms(&self) -> u64 {
-        get_unix_time_ms()
-    }
-
-    /// Returns the Unix times at which the next batches are expected to be sealed. An inaccurate
-    /// time costs clients latency, never correctness.
-    fn get_seal_times_ms(&self) -> Vec<u64>;
-
+/// The finalized chain. Only the methods `look_up_*` and `read_*` may block; they are called on
+/// blocking threads.
+pub trait ChainReader: Send + Sync + 'static {
     /// Returns the index entry of each key, in order. The result must reflect every block that was
     /// passed to [`crate::Api::publish_block`], and may reflect later finalized blocks.
     /// An entry whose retention has ended may be omitted.
@@ -114,7 +91,7 @@ pub trait Backend: Send + Sync + 'static {
     /// The statement heads after each multiple of this slot count are stored.
     fn get_statement_period(&self) -> u64;
 
-    /// Reads the stored head of `member` after a published `slot` of protocol version 2, and its
+    /// Reads the stored head of `member` after a published `slot`, and its
     /// path. Returns `None` if the member joined later.
     fn read_statement_head(
         &self,
@@ -122,18 +99,14 @@ pub trait Backend: Send + Sync + 'static {
         slot: Slot,
     ) -> Result<Option<(StatementHead, Vec<Sibling>)>, BackendError>;
 
-    /// Reads the transfers of `member` in a prefix of the published slots `first..=last` of protocol
-    /// version 2. The page must not continue past a slot with a stored head of that member.
+    /// Reads the transfers of `member` in a prefix of the published slots `first..=last`.
+    /// The page must not continue past a slot with a stored head of that member.
     fn read_statement_page(
         &self,
         member: MemberId,
         first: Slot,
         last: Slot,
     ) -> Result<StatementPage, BackendError>;
-
-    /// Asks all validators to check and sign `assertion` (R9). The result has `f + 1` signatures.
-    /// Its sender is dropped if they do not arrive within a few seconds.
-    fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet>;
 
     /// Returns up to `max_count` proofs, from that of configuration `after + 1` on. A proof is listed
     /// before the block of its `header` is published.
@@ -146,4 +119,63 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns whether `checkpoint` is from a quorum of the validators of its slot (G7).
     fn has_quorum(&self, checkpoint: &Checkpoint) -> bool;
+}
+
+/// The condition of the process. No method blocks.
+pub trait HealthReporter: Send + Sync + 'static {
+    /// Returns the body of `GET /v1/status`.
+    fn get_status(&self) -> Status;
+
+    /// Returns why a validator that has caught up is not healthy (a halt, its signing floor, a
+    /// storage failure), or `None` if it is healthy.
+    fn get_unready_reason(&self) -> Option<String>;
+
+    /// Returns why the process needs a restart, or `None`.
+    fn get_liveness_failure(&self) -> Option<String> {
+        None
+    }
+
+    /// Returns the `health` of `GET /v1/status`.
+    fn get_health(&self) -> Health {
+        Health::default()
+    }
+
+    /// Returns all metrics in the OpenMetrics text format.
+    fn render_metrics(&self) -> String;
+}
+
+/// The path of transfers and records into blocks. No method blocks.
+pub trait Submitter: Send + Sync + 'static {
+    /// Takes transfers that are valid under `configuration`, and keeps each until it appears in a
+    /// finalized block, expires or loses its key. It then calls [`crate::Api::release_quota`].
+    /// Signals `persisted` once they are on disk, and drops it if the write fails.
+    ///
+    /// A block whose [`crate::Api::publish_block`] has begun must not count as such an appearance.
+    /// This call never refuses: the admission quotas bound the bytes outstanding.
+    fn submit_transfers(
+        &self,
+        transfers: Vec<Transfer>,
+        configuration: &Configuration,
+        persisted: oneshot::Sender<()>,
+    );
+
+    /// Puts a checked record into a block (G2). It is not durable, so its sender repeats it until
+    /// it is executed.
+    fn submit_record(&self, _record: GovernanceRecord) {}
+
+    /// Returns the calibrated clock (S7), which a wrong wall clock of this validator does not move.
+    fn get_clock_ms(&self) -> u64 {
+        get_unix_time_ms()
+    }
+
+    /// Returns the Unix times at which the next batches are expected to be sealed. An inaccurate
+    /// time costs clients latency, never correctness.
+    fn get_seal_times_ms(&self) -> Vec<u64>;
+}
+
+/// The source of validators' attestations.
+pub trait Attester: Send + Sync + 'static {
+    /// Asks all validators to check and sign `assertion` (R9). The result proves it.
+    /// Its sender is dropped if enough signatures do not arrive within a few seconds.
+    fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet>;
 }

@@ -9,7 +9,7 @@ use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::backend::{Backend, BackendError};
+use crate::backend::{BackendError, ChainReader};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
@@ -72,7 +72,7 @@ impl<T> BlockCache<T> {
 pub(crate) struct Chain {
     pub path_searches: PathSearches,
     pub path_cache: PathCache,
-    backend: Arc<dyn Backend>,
+    reader: Arc<dyn ChainReader>,
     finalized_slot: watch::Sender<Slot>,
     recent_blocks: Mutex<BlockCache<RecentBlock>>,
     archived_blocks: Mutex<BlockCache<FinalizedBlock>>,
@@ -80,11 +80,11 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(backend: Arc<dyn Backend>, finalized_slot: Slot) -> Self {
+    pub fn new(reader: Arc<dyn ChainReader>, finalized_slot: Slot) -> Self {
         Self {
             path_searches: PathSearches::default(),
             path_cache: PathCache::default(),
-            backend,
+            reader,
             finalized_slot: watch::Sender::new(finalized_slot),
             recent_blocks: BlockCache::new(RECENT_BLOCK_BYTES),
             archived_blocks: BlockCache::new(ARCHIVED_BLOCK_BYTES),
@@ -151,17 +151,17 @@ impl Chain {
         &self,
         caller: &Caller,
         slot: Slot,
-        read: impl Fn(&dyn Backend, Slot) -> Result<T, BackendError> + Copy + Send + 'static,
+        read: impl Fn(&dyn ChainReader, Slot) -> Result<T, BackendError> + Copy + Send + 'static,
     ) -> Result<T, ApiError> {
         // The slot can move to the cold store while the job waits.
-        let backend = self.backend.clone();
-        let read_local = move || backend.is_slot_local(slot).then(|| read(&*backend, slot));
+        let reader = self.reader.clone();
+        let read_local = move || reader.is_slot_local(slot).then(|| read(&*reader, slot));
         let result = match caller.run_job(WorkClass::Archive, read_local).await? {
             Some(result) => result,
             None => {
-                let backend = self.backend.clone();
+                let reader = self.reader.clone();
                 caller
-                    .run_job(WorkClass::ColdStore, move || read(&*backend, slot))
+                    .run_job(WorkClass::ColdStore, move || read(&*reader, slot))
                     .await?
             }
         };
@@ -183,7 +183,7 @@ impl Chain {
         let (block, permit) = match self.get_recent_block(slot) {
             Some(recent) => (recent.block.clone(), None),
             None => {
-                let permit_class = match self.backend.is_slot_local(slot) {
+                let permit_class = match self.reader.is_slot_local(slot) {
                     true => WorkClass::LocalBlock,
                     false => WorkClass::ColdBlock,
                 };
@@ -203,7 +203,7 @@ impl Chain {
             return Ok(block);
         }
         let block = self
-            .read_slot(caller, slot, |backend, slot| backend.read_block(slot))
+            .read_slot(caller, slot, |reader, slot| reader.read_block(slot))
             .await?;
         self.archived_blocks
             .lock()
@@ -220,7 +220,7 @@ impl Chain {
         if let Some((_, summary)) = self.get_recent_summaries(slot) {
             return Ok(summary);
         }
-        let reading = self.read_slot(caller, slot, |backend, slot| backend.read_summary(slot));
+        let reading = self.read_slot(caller, slot, |reader, slot| reader.read_summary(slot));
         reading.await.map(Arc::new)
     }
 
@@ -233,7 +233,7 @@ impl Chain {
         if let Some((summary, _)) = self.get_recent_summaries(slot) {
             return Ok(summary);
         }
-        let read = |backend: &dyn Backend, slot| backend.read_block_summary(slot);
+        let read = |reader: &dyn ChainReader, slot| reader.read_block_summary(slot);
         self.read_slot(caller, slot, read).await
     }
 }

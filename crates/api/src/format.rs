@@ -1,9 +1,7 @@
 //! The choice between JSON and binary bodies.
 
-use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use delmora_types::api::{BINARY_CONTENT_TYPE, RESULTS_CONTENT_TYPE, SLOT_PROOFS_ONCE_HEADER};
-
-use crate::error::ApiError;
 
 fn has_media_type(headers: &HeaderMap, name: HeaderName, media_type: &str) -> bool {
     (headers.get_all(name).iter())
@@ -43,21 +41,13 @@ pub(crate) enum ResultFormat {
 }
 
 impl ResultFormat {
-    /// Fails if the client expects results under the media type that release 0.2.0 used for them.
-    pub fn from_headers(headers: &HeaderMap) -> Result<Self, ApiError> {
-        if has_media_type(headers, header::ACCEPT, RESULTS_CONTENT_TYPE) {
-            let (name, once) = SLOT_PROOFS_ONCE_HEADER;
-            return Ok(Self::Binary {
-                has_each_proof_once: headers.get(name).is_some_and(|value| value == once),
-            });
+    pub fn from_headers(headers: &HeaderMap) -> Self {
+        if !has_media_type(headers, header::ACCEPT, RESULTS_CONTENT_TYPE) {
+            return Self::Json;
         }
-        if Format::from_header(headers, header::ACCEPT) == Format::Json {
-            return Ok(Self::Json);
+        let (name, once) = SLOT_PROOFS_ONCE_HEADER;
+        Self::Binary {
+            has_each_proof_once: headers.get(name).is_some_and(|value| value == once),
         }
-        let detail = format!(
-            "binary results have the media type {RESULTS_CONTENT_TYPE}, not {BINARY_CONTENT_TYPE}; \
-             upgrade the client. This request has submitted nothing"
-        );
-        Err(ApiError::new(StatusCode::NOT_ACCEPTABLE, detail).with_field("Accept"))
     }
 }

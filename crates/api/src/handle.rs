@@ -29,27 +29,42 @@ impl Api {
     pub fn new(
         genesis: Genesis,
         verifier: Arc<dyn Verifier>,
-        backend: Arc<dyn Backend>,
+        backend: impl Into<Backend>,
         limits: Limits,
     ) -> Self {
+        let Backend {
+            reader,
+            health,
+            submitter,
+            attester,
+        } = backend.into();
         let metrics = Metrics::new();
-        let tip = backend.get_chain_state();
-        let pending = PendingTable::new(&limits, &tip, metrics.pending_bytes.clone());
+        let tip = reader.get_chain_state();
+        let pending = Arc::new(PendingTable::new(
+            &limits,
+            &tip,
+            metrics.pending_bytes.clone(),
+        ));
+        let create_admitter =
+            |submitter| Admitter::new(pending.clone(), verifier, reader.clone(), submitter);
         let shutdown = CancellationToken::new();
         let state = State {
-            chain: Chain::new(backend.clone(), tip.get_link().slot),
+            chain: Chain::new(reader.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
             proof_cache: Default::default(),
             skipped_repeats: Default::default(),
             finality_maximum: Default::default(),
-            record_admitter: Default::default(),
-            admitter: Admitter::new(pending, verifier, backend.clone()),
+            record_throttle: Default::default(),
+            admitter: submitter.map(create_admitter),
+            pending,
             stream_cancellation: shutdown.child_token(),
             shutdown,
             is_ready: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             genesis,
-            backend,
+            reader,
+            health,
+            attester,
             limits,
             metrics,
         };
@@ -65,13 +80,15 @@ impl Api {
 
     /// Records the undecided transfers of the WAL as pending and charges them, without submitting them.
     pub fn restore_pending(&self, transfers: &[Transfer]) {
-        self.state.admitter.restore_transfers(transfers);
+        if let Some(admitter) = &self.state.admitter {
+            admitter.restore_transfers(transfers);
+        }
     }
 
     /// Releases the [`Transfer::get_pending_size`] of submitted or restored transfers that the
     /// backend no longer holds, by debtor. It does not block.
     pub fn release_quota(&self, byte_counts: BTreeMap<MemberId, usize>) {
-        self.state.admitter.pending.release_quota(byte_counts);
+        self.state.pending.release_quota(byte_counts);
     }
 
     /// Opens the transfer and block endpoints. Call it when the rejoin (R6.1) is done.
@@ -112,15 +129,15 @@ impl Api {
             self.record_finality(&block, now_ms);
         }
         if block.link.slot != self.state.chain.get_finalized_slot().next() {
-            self.state.admitter.pending.require_lookups();
+            self.state.pending.require_lookups();
         }
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.skipped_repeats.record_block(&block);
         self.state
             .chain
             .append_block(block.clone(), finalized_at_ms);
-        let tip = self.state.backend.get_chain_state();
-        self.state.admitter.pending.resolve_block(&block, &tip);
+        let tip = self.state.reader.get_chain_state();
+        self.state.pending.resolve_block(&block, &tip);
         self.state.followers.release_slot(block.link.slot);
     }
 }

@@ -1,6 +1,6 @@
 //! The HTTP API of a validator: admission of transfers, receipts, block streams and health.
 //!
-//! The runtime implements [`Backend`], creates an [`Api`], passes it every finalized block and
+//! The runtime provides a [`Backend`], creates an [`Api`], passes it every finalized block and
 //! serves it with a [`Server`]. `docs/api.md` describes the endpoints.
 
 mod access;
@@ -21,6 +21,7 @@ pub mod log_throttle;
 mod metrics;
 mod proof_cache;
 mod proofs;
+mod record_throttle;
 mod records;
 mod routes;
 mod slot_proofs;
@@ -29,7 +30,7 @@ mod statement_stream;
 mod tls;
 mod transfers;
 
-pub use backend::{Backend, BackendError};
+pub use backend::{Attester, Backend, BackendError, ChainReader, HealthReporter, Submitter};
 pub use chain::CACHED_BLOCK_BYTES;
 pub use config::{BindError, Config, TlsConfig};
 pub use handle::Api;

@@ -40,7 +40,7 @@ fn find_anchoring_slot(state: &State, slot: Slot) -> Option<Slot> {
 
 /// G7: returns whether a client that knows the set in force accepts `f + 1` such `signatures`.
 pub(crate) fn is_signed_by_current_set(state: &State, signatures: &SignatureSet) -> bool {
-    let chain_state = state.backend.get_chain_state();
+    let chain_state = state.reader.get_chain_state();
     chain_state
         .get_configuration()
         .has_honest_signer(signatures)
@@ -48,12 +48,12 @@ pub(crate) fn is_signed_by_current_set(state: &State, signatures: &SignatureSet)
 
 /// G7: returns whether a client that knows the set in force accepts `checkpoint`.
 fn is_acceptable(state: &State, checkpoint: &Checkpoint) -> bool {
-    is_signed_by_current_set(state, &checkpoint.signatures) || state.backend.has_quorum(checkpoint)
+    is_signed_by_current_set(state, &checkpoint.signatures) || state.reader.has_quorum(checkpoint)
 }
 
 /// Returns the latest checkpoint if it covers `slot` and its own block is readable.
 fn find_checkpoint(state: &State, slot: Slot) -> Option<Checkpoint> {
-    let checkpoint = state.backend.get_latest_checkpoint()?;
+    let checkpoint = state.reader.get_latest_checkpoint()?;
     let is_in_range = (slot..=state.chain.get_finalized_slot()).contains(&checkpoint.slot);
     (is_in_range && is_acceptable(state, &checkpoint)).then_some(checkpoint)
 }

@@ -1,60 +1,29 @@
 //! Admission of governance records: only one that the next slot would execute takes block space.
 
-use std::collections::HashSet;
-
 use axum::http::StatusCode;
 use delmora_types::api::RecordRequest;
 use delmora_types::governance::{Change, Governance, GovernanceRecord, Operation};
 use delmora_types::{
-    ChainState, Configuration, Error, MemberId, MemberInfo, PublicKey, Signature, Slot,
-    ValidatorIndex,
+    ChainState, Configuration, Error, MemberId, MemberInfo, PublicKey, Signature, ValidatorIndex,
 };
-use parking_lot::Mutex;
 
-use crate::Backend;
+use crate::HealthReporter;
 use crate::error::ApiError;
 use crate::state::State;
 
-/// Every release that can connect to this one implements it.
-const OLDEST_PEER_VERSION: u32 = 2;
-
-#[derive(PartialEq, Eq, Hash)]
-enum Author {
-    Quorum,
-    Member(MemberId),
-    Validator(ValidatorIndex),
-}
-
-/// Forwards one record of each author per finalized slot, so repeats cannot fill blocks or memory.
-#[derive(Default)]
-pub(crate) struct RecordAdmitter {
-    forwarded: Mutex<(Slot, HashSet<Author>)>,
-}
-
-impl RecordAdmitter {
-    pub fn admit_record(
-        &self,
-        state: &State,
-        tip: &ChainState,
-        record: GovernanceRecord,
-    ) -> Result<(), ApiError> {
-        let slot = tip.get_link().slot.next();
-        check_limits(state, tip, &record)?;
-        tip.check_record(&record).map_err(convert_error)?;
-        let author = match record {
-            GovernanceRecord::Change { .. } => Author::Quorum,
-            GovernanceRecord::Suspension { member, .. } => Author::Member(member),
-            GovernanceRecord::Validator { validator, .. } => Author::Validator(validator),
-        };
-        let (forwarded_slot, authors) = &mut *self.forwarded.lock();
-        if *forwarded_slot < slot {
-            (*forwarded_slot, *authors) = (slot, HashSet::new());
-        }
-        if authors.insert(author) {
-            state.backend.submit_record(record);
-        }
-        Ok(())
+/// Checks `record`, and passes it to the core.
+pub(crate) fn admit_record(
+    state: &State,
+    tip: &ChainState,
+    record: GovernanceRecord,
+) -> Result<(), ApiError> {
+    let admitter = state.get_admitter()?;
+    check_limits(state, tip, &record)?;
+    tip.check_record(&record).map_err(convert_error)?;
+    if (state.record_throttle).try_admit_record(tip.get_link().slot.next(), &record) {
+        admitter.submitter.submit_record(record);
     }
+    Ok(())
 }
 
 /// Checks `change` as if a quorum had approved it.
@@ -63,6 +32,7 @@ pub(crate) fn check_change(
     tip: &ChainState,
     change: Change,
 ) -> Result<(), ApiError> {
+    state.get_admitter()?;
     let latest = tip.get_governance().get_latest();
     let signers = latest.get_validators()[latest.get_max_faults()..].iter();
     let approvals = signers
@@ -79,10 +49,10 @@ pub(crate) fn check_change(
     tip.check_change(&change).map_err(convert_error)
 }
 
-/// G8: requires that every validator implements `version`. Its leader rule enters the chain hash a
-/// window before its first slot, so the chain of a validator that lacks it diverges.
+/// G8: requires that every validator implements `version`. One that does not stops before the
+/// version's first slot, and over `f` of them would halt the chain.
 fn check_version_support(
-    backend: &dyn Backend,
+    health: &dyn HealthReporter,
     governance: &Governance,
     change: &Change,
     version: u32,
@@ -91,9 +61,6 @@ fn check_version_support(
         return Err(format!(
             "this release does not implement version {version}; upgrade the validators first"
         ));
-    }
-    if version <= OLDEST_PEER_VERSION {
-        return Ok(());
     }
     let latest = governance.get_latest();
     if change
@@ -108,7 +75,7 @@ fn check_version_support(
                 .into(),
         );
     }
-    let status = backend.get_status();
+    let status = health.get_status();
     let is_supporting = |index: ValidatorIndex| {
         let mut peers = status.peers.iter();
         index == status.validator
@@ -171,7 +138,7 @@ fn check_unused_key(
     public_key: &PublicKey,
 ) -> Result<(), ApiError> {
     let has_key = |member: &MemberInfo| member.public_key == *public_key;
-    let proofs = state.backend.list_configuration_proofs(0, usize::MAX);
+    let proofs = state.reader.list_configuration_proofs(0, usize::MAX);
     let configurations = governance.get_configurations().iter();
     let mut members = (state.genesis.get_members().iter())
         .chain(proofs.iter().flat_map(|proof| &proof.amendment.members))
@@ -206,7 +173,7 @@ fn check_limits(
             } = *operation
             {
                 check_version_support(
-                    &*state.backend,
+                    &*state.health,
                     tip.get_governance(),
                     change,
                     protocol_version,

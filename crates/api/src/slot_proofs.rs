@@ -128,7 +128,7 @@ async fn attest_outcomes(
     caller: &Caller,
     slot: Slot,
 ) -> Result<ExecutionProof, ApiError> {
-    let class = match state.backend.is_slot_local(slot) {
+    let class = match state.reader.is_slot_local(slot) {
         true => WorkClass::Attestation,
         false => WorkClass::HistoryAttestation,
     };
@@ -138,10 +138,12 @@ async fn attest_outcomes(
         .chain
         .process_block(caller, slot, WorkClass::Query, job)
         .await?;
-    let request = state.backend.request_attestations(Assertion::Outcomes {
-        slot,
-        outcomes_root,
-    });
+    let request = state
+        .get_attester()?
+        .request_attestations(Assertion::Outcomes {
+            slot,
+            outcomes_root,
+        });
     let signatures = request.await.map_err(|_| {
         ApiError::service_unavailable(format!(
             "fewer than f + 1 validators attested the outcomes of slot {slot}"

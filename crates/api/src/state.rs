@@ -14,21 +14,26 @@ use crate::finality_maximum::FinalityMaximum;
 use crate::follower_queue::FollowerQueue;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
-use crate::records::RecordAdmitter;
+use crate::record_throttle::RecordThrottle;
 use crate::transfers::admission::Admitter;
+use crate::transfers::pending::PendingTable;
 use crate::transfers::skipped_repeats::SkippedRepeats;
-use crate::{Backend, Limits};
+use crate::{Attester, ChainReader, HealthReporter, Limits};
 
 pub(crate) struct State {
     pub genesis: Genesis,
-    pub backend: Arc<dyn Backend>,
+    pub reader: Arc<dyn ChainReader>,
+    pub health: Arc<dyn HealthReporter>,
+    pub attester: Option<Arc<dyn Attester>>,
     pub limits: Limits,
     pub chain: Chain,
     pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
     pub skipped_repeats: SkippedRepeats,
-    pub admitter: Arc<Admitter>,
-    pub record_admitter: RecordAdmitter,
+    pub pending: Arc<PendingTable>,
+    /// `None` without a [`crate::Submitter`].
+    pub admitter: Option<Arc<Admitter>>,
+    pub record_throttle: RecordThrottle,
     pub finality_maximum: Mutex<FinalityMaximum>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
@@ -38,7 +43,30 @@ pub(crate) struct State {
     pub is_retired: AtomicBool,
 }
 
+/// The oldest protocol version under which this release admits transfers and records.
+const MIN_ADMITTING_VERSION: u32 = 3;
+
 impl State {
+    /// Fails if this server only serves reads.
+    pub fn get_admitter(&self) -> Result<&Arc<Admitter>, ApiError> {
+        let tip = self.reader.get_chain_state();
+        let version = tip.get_configuration().get_protocol_version();
+        if version < MIN_ADMITTING_VERSION {
+            return Err(ApiError::service_unavailable(format!(
+                "this validator is read-only, because its chain runs protocol version {version}; \
+                 release 0.4.0 performs the switch to version {MIN_ADMITTING_VERSION}"
+            )));
+        }
+        (self.admitter.as_ref()).ok_or_else(|| {
+            ApiError::service_unavailable("this server is read-only; use a validator")
+        })
+    }
+
+    pub fn get_attester(&self) -> Result<&Arc<dyn Attester>, ApiError> {
+        let detail = "this server cannot gather attestations; use a validator";
+        (self.attester.as_ref()).ok_or_else(|| ApiError::service_unavailable(detail))
+    }
+
     /// Fails until the rejoin (R6.1) is done, after retirement and during shutdown.
     pub fn check_ready(&self) -> Result<(), ApiError> {
         if self.is_retired.load(Ordering::Acquire) {
@@ -60,7 +88,7 @@ impl State {
     /// Returns the backend's status, limited to what the other endpoints already serve: a client
     /// that sees `ready` or a finalized slot is never answered 503 or 404 for it.
     pub fn get_status(&self) -> Status {
-        let mut status = self.backend.get_status();
+        let mut status = self.health.get_status();
         if !self.is_ready.load(Ordering::Acquire) {
             status.state = ValidatorState::CatchingUp;
         }

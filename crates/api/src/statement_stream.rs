@@ -58,7 +58,7 @@ fn check_range(
     state: &State,
     StatementRange { member, from, .. }: StatementRange,
 ) -> Result<Slot, ApiError> {
-    let chain_state = state.backend.get_chain_state();
+    let chain_state = state.reader.get_chain_state();
     let configuration = chain_state.get_governance().get_latest();
     if configuration.find_member(member).is_none() {
         return Err(ApiError::not_found(
@@ -91,8 +91,8 @@ async fn load_page(
 ) -> Result<StatementPage, ApiError> {
     let Some(recent) = state.chain.get_recent_block(first) else {
         return (state.chain)
-            .read_slot(caller, first, move |backend, first| {
-                backend.read_statement_page(member, first, last)
+            .read_slot(caller, first, move |reader, first| {
+                reader.read_statement_page(member, first, last)
             })
             .await;
     };
@@ -187,13 +187,13 @@ impl StatementStream {
     /// Returns the head before the range, from the nearest known one. Statements begin at `first_slot`.
     async fn compute_start_head(&self, first_slot: Slot) -> Result<StatementHead, ApiError> {
         let last_slot = self.range.from.saturating_sub(1);
-        let recent = self.state.backend.get_recent_state(last_slot);
+        let recent = self.state.reader.get_recent_state(last_slot);
         if let Some((head, _)) =
             recent.and_then(|state| state.get_statements().build_proof(self.range.member))
         {
             return Ok(head);
         }
-        let mut slot = Slot(last_slot.0 - last_slot.0 % self.state.backend.get_statement_period());
+        let mut slot = Slot(last_slot.0 - last_slot.0 % self.state.reader.get_statement_period());
         let mut head = StatementHead::EMPTY;
         if slot < first_slot {
             slot = first_slot.saturating_sub(1);
@@ -219,17 +219,17 @@ impl StatementStream {
         &self,
         slot: Slot,
     ) -> Result<Option<(StatementHead, Vec<Sibling>)>, ApiError> {
-        let (backend, member) = (&self.state.backend, self.range.member);
-        if let Some(state) = backend.get_recent_state(slot) {
+        let (reader, member) = (&self.state.reader, self.range.member);
+        if let Some(state) = reader.get_recent_state(slot) {
             return Ok(state.get_statements().build_proof(member));
         }
-        if !slot.0.is_multiple_of(backend.get_statement_period()) {
+        if !slot.0.is_multiple_of(reader.get_statement_period()) {
             return Ok(None);
         }
         let chain = &self.state.chain;
         chain
-            .read_slot(&self.caller, slot, move |backend, slot| {
-                backend.read_statement_head(member, slot)
+            .read_slot(&self.caller, slot, move |reader, slot| {
+                reader.read_statement_head(member, slot)
             })
             .await
     }

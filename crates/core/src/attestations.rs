@@ -1,4 +1,4 @@
-//! Attestations (R9): gathers `f + 1` signatures on an assertion, and signs those of peers.
+//! Attestations (R9): gathers the signatures that prove an assertion, and signs those of peers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,18 +18,19 @@ struct OwnRequest {
     scope: CheckScope,
     /// All signers belong to this one set.
     committee: Arc<Committee>,
+    threshold: usize,
     sent_ms: u64,
     timeout_ms: u64,
     signatures: BTreeMap<ValidatorIndex, Signature>,
 }
 
 impl OwnRequest {
-    /// Returns whether the request has `f + 1` signatures afterwards.
+    /// Returns whether the request has `threshold` signatures afterwards.
     fn add_signature(&mut self, signer: ValidatorIndex, signature: Signature) -> bool {
         if self.committee.has_validator(signer) {
             self.signatures.insert(signer, signature);
         }
-        self.signatures.len() > self.committee.get_max_faults()
+        self.signatures.len() >= self.threshold
     }
 }
 
@@ -52,7 +53,7 @@ pub(crate) struct Attestations {
     /// Each with the end of its retention. Their late attestations raise `latency_ms`.
     timed_out_requests: BTreeMap<Hash, (OwnRequest, u64)>,
     timeout_count: u64,
-    /// The time that recent requests needed for `f + 1` signatures.
+    /// The time that recent requests needed for their signatures.
     latency_ms: u64,
     /// By [`CheckScope`], so that a hung cold store delays only the checks that may read it.
     queues: [CheckQueue; CheckScope::ALL.len()],
@@ -95,6 +96,7 @@ impl Attestations {
         let request = OwnRequest {
             scope,
             committee: context.committee.clone(),
+            threshold: assertion.get_threshold(&context.committee),
             sent_ms: context.now.monotonic_ms,
             timeout_ms: timing::get_attestation_timeout_ms(self.latency_ms),
             signatures: BTreeMap::new(),

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::message::CheckpointVote;
 use crate::outbox::Outbox;
 use crate::validator_table::ValidatorTable;
-use crate::{Action, Message, Mutation, timing};
+use crate::{Action, Message, Mutation};
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -15,13 +15,10 @@ pub(crate) struct Checkpoints {
     highest: Option<Checkpoint>,
 }
 
-/// G7: returns whether clients that know the current set accept `checkpoint`. Those of release 0.3.1
-/// report a quorum of an ended set as an invalid proof, so it counts only in a halt, where no other exists.
+/// G7: returns whether clients that know the current set accept `checkpoint`.
 fn is_sufficient(context: &Context, checkpoint: &Checkpoint) -> bool {
-    let next_age_ms = context.get_slot_age_ms(checkpoint.slot.next());
     context.committee.has_honest_signer(&checkpoint.signatures)
-        || (context.membership.has_quorum(checkpoint)
-            && next_age_ms.is_some_and(|age_ms| age_ms >= timing::QUORUM_CHECKPOINT_DELAY_MS))
+        || context.membership.has_quorum(checkpoint)
 }
 
 impl Checkpoints {
@@ -51,7 +48,6 @@ impl Checkpoints {
                 signature: context.signer.sign(&message),
             }
         });
-        // Time alone can make the same votes sufficient.
         self.handle_vote(context, outbox, context.own_index, vote);
         Some(Message::CheckpointVote(vote))
     }
@@ -110,10 +106,8 @@ impl Checkpoints {
         let is_trusted = is_from_current_set
             || is_own_tip
             || context.config.is_mutated(Mutation::AcceptRetiredCheckpoint);
-        // The API serves every checkpoint of a quorum, so none is published before it is sufficient.
         let is_better = is_sufficient(context, &checkpoint)
-            || (!context.membership.has_quorum(&checkpoint)
-                && (self.highest.as_ref()).is_none_or(|highest| highest.slot < checkpoint.slot));
+            || (self.highest.as_ref()).is_none_or(|highest| highest.slot < checkpoint.slot);
         if self.is_new(context, checkpoint.slot) && is_better && is_trusted {
             outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));
             self.highest = Some(checkpoint);

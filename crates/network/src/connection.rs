@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::Event;
 use crate::adaptive_timeout::TIMEOUT_ROUND_TRIP_COUNT;
-use crate::framing::{Decoder, Encoder};
+use crate::framing::{CHUNK_BYTES, Decoder, Encoder};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
@@ -16,11 +17,6 @@ use crate::send_spill::SpilledFrames;
 use crate::stream::Sink;
 use crate::tcp::TlsStream;
 use crate::warm_up::get_target_rate;
-use crate::{Event, Lane};
-
-/// The most that one link reads or writes before the other links have their turn. It also bounds
-/// the output that a blocked stream retains.
-pub(crate) const CHUNK_BYTES: usize = 128 << 10;
 
 pub(crate) struct Connection {
     link: LinkId,
@@ -145,10 +141,8 @@ impl Connection {
     /// Buffers the padding that is due, and returns its size, or `None` once the warm-up has ended.
     pub fn write_padding(&mut self) -> Option<usize> {
         let target_rate = get_target_rate(self.link.lane)?;
-        match self.peer_greeting {
-            Some(greeting) if !greeting.accepts_padding => return None,
-            Some(_) if self.is_flushed() => {}
-            _ => return Some(0),
+        if self.peer_greeting.is_none() || !self.is_flushed() {
+            return Some(0);
         }
         let payload_bytes = (self.stream).advance_warm_up(target_rate)?;
         let mut frame = Vec::new();
@@ -173,20 +167,13 @@ impl Connection {
         window: &ReceiveWindow,
     ) -> io::Result<bool> {
         let receive_timeout = RECEIVE_TIMEOUT_FACTOR * self.update_timeout(min_timeout)?;
-        let supports_keepalives = self
-            .peer_greeting
-            .map(|greeting| greeting.supports_keepalives);
-        // The only periodic traffic of a peer without keepalives is the core's statuses.
-        let has_periodic_input =
-            supports_keepalives != Some(false) || self.link.lane == Lane::Consensus;
-        self.idle_counts
-            .record_check(has_periodic_input && window.has_space());
+        self.idle_counts.record_check(window.has_space());
         self.decoder.allow_keepalive();
         if self.idle_counts.get_input_idle_time() > receive_timeout {
             let message = format!("no data was received for {receive_timeout:?}");
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
-        let is_due = supports_keepalives == Some(true)
+        let is_due = self.peer_greeting.is_some()
             && self.is_flushed()
             && self.idle_counts.is_keepalive_due();
         let Some(frame) = self.encoder.encode_keepalive().filter(|_| is_due) else {
@@ -222,10 +209,9 @@ impl MessageSink<'_> {
         let (payload, mut permit) = message.complete_message();
         if self.peer_greeting.is_none() {
             let payload = payload.load_bytes(&mut permit).unwrap_or_default();
-            shared.record_greeting(
-                peer,
-                *self.peer_greeting.insert(Greeting::from_bytes(&payload)?),
-            );
+            let greeting = Greeting::from_bytes(&payload);
+            let greeting = greeting.inspect_err(|error| shared.report_refusal(peer, error))?;
+            shared.record_greeting(peer, *self.peer_greeting.insert(greeting));
             return Ok(());
         }
         shared.counters.lock_row(self.link).messages_received += 1;

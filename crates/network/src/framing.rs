@@ -5,6 +5,9 @@ use std::{io, mem};
 
 use bytes::{Buf, Bytes};
 
+/// The most that one link reads or writes before the other links have their turn. It also bounds
+/// the output that a blocked stream retains.
+pub(crate) const CHUNK_BYTES: usize = 128 << 10;
 const PREFIX_BYTES: usize = size_of::<u32>();
 const PADDING_FLAG: u32 = 1 << 31;
 /// The padding of one connection in one direction, prefixes included. No peer budget covers it.

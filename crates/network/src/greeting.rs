@@ -8,28 +8,21 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(30);
 /// A delayed connection of a restarted peer's old process causes two returns on each lane.
 const MAX_RESTART_RETURN_COUNT: u32 = 2 * crate::Lane::ALL.len() as u32;
 
+/// States that the sender decodes padding and keepalive frames, as every release from 0.4.0 on does.
+const CAPABILITIES: [u8; 2] = [1, 1];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Greeting {
     /// Random, and different at every start of the sender.
     pub process_id: u64,
     /// The sender sees two processes with the recipient's key.
     pub is_recipient_duplicated: bool,
-    /// The sender decodes padding frames, which release 0.2.0 does not.
-    pub accepts_padding: bool,
-    /// The sender decodes keepalive frames, and sends them if the recipient does. Releases up to
-    /// 0.3.1 do neither.
-    pub supports_keepalives: bool,
 }
 
 impl Greeting {
     pub fn to_bytes(self) -> Vec<u8> {
-        let flags = [
-            self.is_recipient_duplicated,
-            self.accepts_padding,
-            self.supports_keepalives,
-        ]
-        .map(u8::from);
-        [&self.process_id.to_be_bytes()[..], &flags].concat()
+        let flag = [u8::from(self.is_recipient_duplicated)];
+        [&self.process_id.to_be_bytes()[..], &flag, &CAPABILITIES].concat()
     }
 
     /// Ignores trailing bytes, which are padding or belong to a later version.
@@ -38,11 +31,13 @@ impl Greeting {
             let message = format!("greeting has {} bytes, expected at least 9", bytes.len());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         };
+        if !extension.starts_with(&CAPABILITIES) {
+            let message = "the peer runs a release before 0.4.0; upgrade it";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         Ok(Self {
             process_id: u64::from_be_bytes(*process_id),
             is_recipient_duplicated: *flag != 0,
-            accepts_padding: extension.first().is_some_and(|flag| *flag != 0),
-            supports_keepalives: extension.get(1).is_some_and(|flag| *flag != 0),
         })
     }
 }
@@ -98,8 +93,6 @@ mod tests {
             let greeting = Greeting {
                 process_id,
                 is_recipient_duplicated: false,
-                accepts_padding: true,
-                supports_keepalives: true,
             };
             history.record_greeting(greeting, now);
         }
@@ -107,15 +100,12 @@ mod tests {
     }
 
     #[test]
-    fn a_greeting_of_release_0_2_accepts_no_padding() {
-        for byte_count in [9, 131_068] {
-            let previous = Greeting::from_bytes(&vec![0; byte_count]).unwrap();
-            assert!(!previous.accepts_padding);
-            let current = Greeting {
-                accepts_padding: true,
-                ..previous
-            };
-            assert_eq!(Greeting::from_bytes(&current.to_bytes()).unwrap(), current);
+    fn only_greetings_from_release_0_4_0_on_are_accepted() {
+        let current = b"process1\0\x01\x01";
+        assert_eq!(Greeting::from_bytes(current).unwrap().to_bytes(), current);
+        for older in [&current[..9], &current[..10], &vec![0; 131_068]] {
+            let error = Greeting::from_bytes(older).unwrap_err();
+            assert!(error.to_string().contains("before 0.4.0"), "{error}");
         }
     }
 

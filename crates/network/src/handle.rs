@@ -93,13 +93,19 @@ impl SharedState {
         Greeting {
             process_id: self.process_id,
             is_recipient_duplicated: self.lock_peer(peer).get_counters().has_duplicate_key,
-            accepts_padding: true,
-            supports_keepalives: true,
+        }
+    }
+
+    /// Logs why the greeting of `peer` is refused, once until the next accepted one.
+    pub fn report_refusal(&self, peer: ValidatorIndex, error: &std::io::Error) {
+        if !std::mem::replace(&mut self.lock_peer(peer).is_refusal_logged, true) {
+            tracing::warn!(%peer, %error, "refusing a peer's connections");
         }
     }
 
     pub fn record_greeting(&self, peer: ValidatorIndex, greeting: Greeting) {
         let mut state = self.lock_peer(peer);
+        state.is_refusal_logged = false;
         let previous = state.get_counters();
         state.counters.connection_count += 1;
         state.greetings.record_greeting(greeting, Instant::now());

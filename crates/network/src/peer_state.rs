@@ -27,6 +27,7 @@ pub(crate) struct PeerState {
     pub counters: PeerCounters,
     pub banned_until: Option<Instant>,
     pub greetings: GreetingHistory,
+    pub is_refusal_logged: bool,
 }
 
 impl PeerState {

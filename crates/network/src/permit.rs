@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Lane;
+use crate::lane::MESSAGE_OVERHEAD_BYTES;
 use crate::link::{LinkId, ReadyLinks};
-use crate::message::MESSAGE_OVERHEAD_BYTES;
 
 /// For the incomplete and the unprocessed messages of all links of one lane.
 pub(crate) const LANE_MEMORY_BYTES: usize = 6 << 20;

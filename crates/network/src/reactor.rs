@@ -8,10 +8,11 @@ use std::{io, mem};
 use mio::{Events, Poll, Token};
 
 use crate::adaptive_timeout::AdaptiveTimeout;
-use crate::connection::{CHUNK_BYTES, Connection};
+use crate::connection::Connection;
 use crate::connector::{
     Authenticated, Connector, FIRST_HANDSHAKE_TOKEN, LISTENER_TOKEN, REFUSAL_DELAY, is_path_failure,
 };
+use crate::framing::CHUNK_BYTES;
 use crate::handle::SharedState;
 use crate::link::{LinkId, prioritize_links};
 use crate::liveness::LIVENESS_CHECK_INTERVAL;

@@ -6,7 +6,7 @@ use std::mem;
 use bytes::Bytes;
 
 use crate::Lane;
-use crate::message::MESSAGE_OVERHEAD_BYTES;
+use crate::lane::MESSAGE_OVERHEAD_BYTES;
 use crate::permit::SMALL_MESSAGE_BYTES;
 use crate::send_spill::{SendMemory, SpilledFrames};
 use crate::spill::SpillStore;

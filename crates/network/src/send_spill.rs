@@ -7,10 +7,9 @@ use std::sync::mpsc::Receiver;
 
 use bytes::Bytes;
 
-use crate::connection::CHUNK_BYTES;
-use crate::framing::encode_prefix;
+use crate::framing::{CHUNK_BYTES, encode_prefix};
+use crate::lane::MESSAGE_OVERHEAD_BYTES;
 use crate::link::{LinkId, ReadyLinks};
-use crate::message::MESSAGE_OVERHEAD_BYTES;
 use crate::spill::SpillFile;
 
 /// The memory of unsent messages. Each counts once, whatever the number of its recipients.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_api::{Backend, BackendError};
+use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_core::Input;
 use delmora_persistence::find_check_scope;
 use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
@@ -29,85 +29,11 @@ pub(crate) struct RuntimeBackend {
     pub registry: RwLock<Registry>,
 }
 
-impl Backend for RuntimeBackend {
-    fn get_status(&self) -> Status {
-        let state = &self.state;
-        let link = state.tip.lock().link;
-        let connections = state.connections.lock().clone();
-        let report = &state.core.lock().report;
-        let peers = report
-            .peers
-            .iter()
-            .filter(|peer| peer.validator != state.own_index)
-            .map(|peer| PeerStatus {
-                validator: peer.validator,
-                finalized_slot: peer.status_age_ms.map(|_| peer.finalized),
-                connected: connections.contains(&peer.validator),
-                supported_protocol_version: report.supported_versions.get(&peer.validator).copied(),
-            });
-        Status {
-            health: None,
-            state: if report.is_ready {
-                ValidatorState::Ready
-            } else {
-                ValidatorState::CatchingUp
-            },
-            validator: state.own_index,
-            finalized_slot: link.slot,
-            chain_hash: link.chain_hash,
-            signing_floor: report.signing_floor,
-            peers: peers.collect(),
-        }
-    }
-
-    fn get_health(&self) -> Health {
-        health::get_health(&self.state)
-    }
-
-    fn get_unready_reason(&self) -> Option<String> {
-        health::get_unready_reason(&self.state)
-    }
-
-    fn get_liveness_failure(&self) -> Option<String> {
-        health::get_liveness_failure(&self.state)
-    }
-
-    fn render_metrics(&self) -> String {
-        let mut body = String::new();
-        text::encode(&mut body, &self.registry.read()).expect("writing to a String succeeds");
-        body
-    }
-
-    fn submit_record(&self, record: GovernanceRecord) {
-        self.inbox.send_input(Input::SubmitRecord(record));
-    }
-
-    fn submit(
-        &self,
-        transfers: Vec<Transfer>,
-        configuration: &Configuration,
-        persisted: oneshot::Sender<()>,
-    ) {
-        let _order = self.state.submission_order.lock();
-        self.inbox.send_command(Command::Submit {
-            configuration: configuration.clone(),
-            transfers,
-            persisted,
-        });
-    }
-
+impl ChainReader for RuntimeBackend {
     fn list_configuration_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
         self.state
             .reader
             .list_configuration_proofs(after, max_count)
-    }
-
-    fn get_clock_ms(&self) -> u64 {
-        get_unix_time_ms().saturating_add_signed(self.state.core.lock().report.clock_offset_ms)
-    }
-
-    fn get_seal_times_ms(&self) -> Vec<u64> {
-        self.state.core.lock().seal_times_ms.clone()
     }
 
     fn look_up_transfers(
@@ -177,6 +103,95 @@ impl Backend for RuntimeBackend {
         Ok(self.state.reader.read_statement_page(member, first, last)?)
     }
 
+    fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
+        let finalized = self.state.get_finalized_slot();
+        self.state.checkpoint.lock().find_latest(finalized).cloned()
+    }
+
+    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
+        self.state.membership.lock().has_quorum(checkpoint)
+    }
+}
+
+impl HealthReporter for RuntimeBackend {
+    fn get_status(&self) -> Status {
+        let state = &self.state;
+        let link = state.tip.lock().link;
+        let connections = state.connections.lock().clone();
+        let report = &state.core.lock().report;
+        let peers = report
+            .peers
+            .iter()
+            .filter(|peer| peer.validator != state.own_index)
+            .map(|peer| PeerStatus {
+                validator: peer.validator,
+                finalized_slot: peer.status_age_ms.map(|_| peer.finalized),
+                connected: connections.contains(&peer.validator),
+                supported_protocol_version: report.supported_versions.get(&peer.validator).copied(),
+            });
+        Status {
+            health: None,
+            state: if report.is_ready {
+                ValidatorState::Ready
+            } else {
+                ValidatorState::CatchingUp
+            },
+            validator: state.own_index,
+            finalized_slot: link.slot,
+            chain_hash: link.chain_hash,
+            signing_floor: report.signing_floor,
+            peers: peers.collect(),
+        }
+    }
+
+    fn get_unready_reason(&self) -> Option<String> {
+        health::get_unready_reason(&self.state)
+    }
+
+    fn get_liveness_failure(&self) -> Option<String> {
+        health::get_liveness_failure(&self.state)
+    }
+
+    fn get_health(&self) -> Health {
+        health::get_health(&self.state)
+    }
+
+    fn render_metrics(&self) -> String {
+        let mut body = String::new();
+        text::encode(&mut body, &self.registry.read()).expect("writing to a String succeeds");
+        body
+    }
+}
+
+impl Submitter for RuntimeBackend {
+    fn submit_transfers(
+        &self,
+        transfers: Vec<Transfer>,
+        configuration: &Configuration,
+        persisted: oneshot::Sender<()>,
+    ) {
+        let _order = self.state.submission_order.lock();
+        self.inbox.send_command(Command::Submit {
+            configuration: configuration.clone(),
+            transfers,
+            persisted,
+        });
+    }
+
+    fn submit_record(&self, record: GovernanceRecord) {
+        self.inbox.send_input(Input::SubmitRecord(record));
+    }
+
+    fn get_clock_ms(&self) -> u64 {
+        get_unix_time_ms().saturating_add_signed(self.state.core.lock().report.clock_offset_ms)
+    }
+
+    fn get_seal_times_ms(&self) -> Vec<u64> {
+        self.state.core.lock().seal_times_ms.clone()
+    }
+}
+
+impl Attester for RuntimeBackend {
     fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet> {
         let (attested, receiver) = oneshot::channel();
         self.inbox.send_command(Command::RequestAttestations {
@@ -185,14 +200,5 @@ impl Backend for RuntimeBackend {
             attested,
         });
         receiver
-    }
-
-    fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
-        let finalized = self.state.get_finalized_slot();
-        self.state.checkpoint.lock().find_latest(finalized).cloned()
-    }
-
-    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
-        self.state.membership.lock().has_quorum(checkpoint)
     }
 }

@@ -22,8 +22,7 @@ fn to_body_id(body_hash: &Hash) -> BodyId {
 /// Drops a transfer only if the index or a block of the archive shows that it is decided.
 pub(crate) struct UndecidedFilter {
     reader: LedgerReader,
-    /// Each with the `retain_through` of its record.
-    unchecked: Vec<(Slot, Transfer)>,
+    unchecked: Vec<Transfer>,
     /// The last slot that was finalized when the oldest of the added transfers was logged.
     logged_slot: Slot,
     /// The bodies that later blocks decided. They are read when a lookup in the index first fails.
@@ -43,7 +42,7 @@ impl UndecidedFilter {
     /// Adds the `transfers` of the next record.
     pub fn add_transfers(&mut self, transfers: Vec<Transfer>, retain_through: Slot) {
         self.logged_slot = (self.logged_slot).min(retain_through.saturating_sub(RETENTION_SLOTS));
-        (self.unchecked).extend(transfers.into_iter().map(|item| (retain_through, item)));
+        self.unchecked.extend(transfers);
     }
 
     pub fn is_group_full(&self) -> bool {
@@ -52,13 +51,13 @@ impl UndecidedFilter {
 
     /// Returns the added transfers that still need a block. A body that outlives its key's entry
     /// does, since a block extends or replaces the entry.
-    pub fn take_undecided(&mut self) -> Vec<(Slot, Transfer)> {
+    pub fn take_undecided(&mut self) -> Vec<Transfer> {
         let (state, mut undecided) = (self.reader.get_state(), Vec::new());
         let parameters = state.get_configuration().get_parameters();
         for group in mem::take(&mut self.unchecked).chunks(LOOKUP_GROUP_KEY_COUNT) {
-            let keys = Vec::from_iter(group.iter().map(|(_, item)| item.as_ref().get_key()));
+            let keys = Vec::from_iter(group.iter().map(|item| item.as_ref().get_key()));
             let entries = self.reader.look_up_transfers(&keys);
-            for (index, (retain_through, transfer)) in group.iter().enumerate() {
+            for (index, transfer) in group.iter().enumerate() {
                 let is_decided = match &entries {
                     Ok(entries) => entries[index].is_some_and(|entry| {
                         Some(entry.retain_until_ms)
@@ -69,7 +68,7 @@ impl UndecidedFilter {
                         .contains(&to_body_id(&transfer.as_ref().compute_body_hash())),
                 };
                 if !is_decided {
-                    undecided.push((*retain_through, transfer.clone()));
+                    undecided.push(transfer.clone());
                 }
             }
         }

@@ -1,12 +1,12 @@
-//! Facts about the finalized chain that no Merkle path shows, proved by `f + 1` signatures (R9).
+//! Facts about the finalized chain that no Merkle path shows, proved by validators' signatures (R9).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{self, MerkleTree, TreeKind};
 use crate::{
-    Configuration, Hash, Parameters, Result, Sibling, SignatureSet, Slot, TransferKey, TransferRef,
-    Verifier, build_signed_message, codec,
+    Configuration, Error, Hash, Parameters, Result, Sibling, SignatureSet, Slot, TransferKey,
+    TransferRef, Verifier, build_signed_message, codec,
 };
 
 /// States that every body with this key and expiry is past its deadline on the chain, and that the
@@ -84,6 +84,15 @@ pub enum Assertion {
 }
 
 impl Assertion {
+    /// Returns the number of signatures that prove this assertion. An absence needs a quorum, because
+    /// a bank that believes a false one pays again.
+    pub fn get_threshold(&self, configuration: &Configuration) -> usize {
+        match self {
+            Self::Absences(_) => configuration.get_quorum(),
+            Self::Outcomes { .. } => configuration.get_max_faults() + 1,
+        }
+    }
+
     /// Returns the hash that attestations sign.
     pub fn compute_digest(&self) -> Hash {
         match self {
@@ -135,7 +144,7 @@ pub struct AbsenceCertificate {
         deserialize_with = "merkle::read_path"
     )]
     pub path: Vec<Sibling>,
-    /// `f + 1` signatures on [`build_attestation_message`].
+    /// A quorum's signatures on [`build_attestation_message`].
     pub signatures: SignatureSet,
 }
 
@@ -162,11 +171,21 @@ impl AbsenceCertificate {
         configuration: &Configuration,
         verifier: &dyn Verifier,
     ) -> Result<()> {
-        verify_attestations(
-            &self.compute_digest(claim),
-            &self.signatures,
-            configuration,
-            verifier,
-        )
+        let digest = self.compute_digest(claim);
+        verify_attestations(&digest, &self.signatures, configuration, verifier)?;
+        self.check_quorum(configuration)
+    }
+
+    /// Requires a quorum of `configuration` among the signers. The signatures are not verified.
+    pub fn check_quorum(&self, configuration: &Configuration) -> Result<()> {
+        let signers = self.signatures.iter().map(|(signer, _)| signer);
+        let signer_count = (signers.filter(|signer| configuration.has_validator(*signer))).count();
+        let quorum = configuration.get_quorum();
+        (signer_count >= quorum)
+            .then_some(())
+            .ok_or(Error::NoQuorum {
+                signer_count,
+                quorum,
+            })
     }
 }

@@ -40,11 +40,11 @@ impl DealtNetwork {
             .collect()
     }
 
-    /// Returns `f + 1` attestations of `assertion`, without checking it.
+    /// Returns enough attestations of `assertion`, without checking it.
     pub fn attest_assertion(&self, assertion: &Assertion) -> SignatureSet {
         let message =
             build_attestation_message(&self.genesis.get_network_id(), &assertion.compute_digest());
-        self.sign_message(&message, self.genesis.get_max_faults() + 1)
+        self.sign_message(&message, assertion.get_threshold(&self.genesis))
     }
 
     /// Returns `f + 1` execution votes for `finalized`.

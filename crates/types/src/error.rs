@@ -24,6 +24,17 @@ pub enum Error {
         /// The latest known configuration.
         number: u64,
     },
+    /// An absence has valid signatures, but not those of a quorum of the latest known set. An honest
+    /// validator of release 0.4.0, or one that has not reached a change of the set, sends such a proof.
+    #[error(
+        "the absence has {signer_count} signers of the current validator set, expected {quorum}"
+    )]
+    NoQuorum {
+        /// The signers that belong to that set.
+        signer_count: usize,
+        /// The quorum of that set.
+        quorum: usize,
+    },
     /// A file cannot be read, parsed or created.
     #[error("{}: {reason}", path.display())]
     File {

@@ -231,7 +231,7 @@ pub(super) async fn find_slot(
             >= timestamp_ms)
     };
     // The cold store is read only if the answer can be there.
-    let is_local = |slot| std::future::ready(Ok(context.state.backend.is_slot_local(slot)));
+    let is_local = |slot| std::future::ready(Ok(context.state.reader.is_slot_local(slot)));
     let first_local = find_first_slot(1..end, is_local).await?;
     let mut low = find_first_slot(first_local..end, can_match).await?;
     if low == first_local {

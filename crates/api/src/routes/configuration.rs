@@ -63,7 +63,7 @@ async fn respond_with_job<T: serde::Serialize>(
     responses((status = OK, description = "The configuration", content((Configuration = "application/json")))),
 )]
 pub(super) async fn get_configuration(context: Context) -> Result<Response, ApiError> {
-    let job = |state: &State| Ok(state.backend.get_chain_state().get_configuration().clone());
+    let job = |state: &State| Ok(state.reader.get_chain_state().get_configuration().clone());
     respond_with_job(&context, job).await
 }
 
@@ -84,7 +84,7 @@ pub(super) async fn list_proofs(
     let job = move |state: &State| {
         let after = parameters.after.unwrap_or(0);
         let mut proofs = state
-            .backend
+            .reader
             .list_configuration_proofs(after, PROOFS_PER_PAGE + 1);
         let has_more = proofs.len() > PROOFS_PER_PAGE;
         proofs.truncate(PROOFS_PER_PAGE);
@@ -100,7 +100,7 @@ pub(super) async fn list_proofs(
     responses((status = OK, description = "The state", content((ChangeStatus = "application/json")))),
 )]
 pub(super) async fn get_change_status(context: Context) -> Result<Response, ApiError> {
-    let job = |state: &State| Ok(ChangeStatus::from(&*state.backend.get_chain_state()));
+    let job = |state: &State| Ok(ChangeStatus::from(&*state.reader.get_chain_state()));
     respond_with_job(&context, job).await
 }
 
@@ -116,7 +116,7 @@ pub(super) async fn get_change_status(context: Context) -> Result<Response, ApiE
 pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError> {
     let encode = |state: &State| {
         let slot = state.chain.get_finalized_slot();
-        let chain_state = state.backend.get_recent_state(slot).filter(|_| slot.0 > 0);
+        let chain_state = state.reader.get_recent_state(slot).filter(|_| slot.0 > 0);
         let chain_state = chain_state.ok_or_else(|| {
             ApiError::service_unavailable(format!("no schedule of slot {slot} is in memory"))
         })?;
@@ -142,7 +142,7 @@ pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError>
 pub(super) async fn check_change(context: Context, body: Body) -> Result<Response, ApiError> {
     let body = read_body(&context, body, MAX_BODY_BYTES).await?;
     let job = move |state: &State| {
-        let tip = state.backend.get_chain_state();
+        let tip = state.reader.get_chain_state();
         records::check_change(state, &tip, decode_json(&body)?)?;
         Ok(ChangeStatus::from(&*tip))
     };
@@ -170,10 +170,8 @@ pub(super) async fn submit_record(context: Context, body: Body) -> Result<Respon
             }
             (result, _) => result,
         }?;
-        let tip = state.backend.get_chain_state();
-        state
-            .record_admitter
-            .admit_record(state, &tip, request.into())?;
+        let tip = state.reader.get_chain_state();
+        records::admit_record(state, &tip, request.into())?;
         Ok(ChangeStatus::from(&*tip))
     };
     respond_with_job(&context, job).await

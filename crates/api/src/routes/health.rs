@@ -39,7 +39,7 @@ pub(super) async fn get_status(
     if parameters.peers == Some(false) {
         status.peers.clear();
     } else {
-        let health = status.health.insert(state.backend.get_health());
+        let health = status.health.insert(state.health.get_health());
         health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);
     }
     Json(status).into_response()
@@ -62,7 +62,7 @@ pub(super) async fn get_genesis(Shared(state): Shared<Arc<State>>) -> Response {
     responses((status = OK, description = "The metrics", content((String = "application/openmetrics-text")))),
 )]
 pub(super) async fn get_metrics(Shared(state): Shared<Arc<State>>) -> Response {
-    build_response(METRICS_CONTENT_TYPE, state.backend.render_metrics())
+    build_response(METRICS_CONTENT_TYPE, state.health.render_metrics())
 }
 
 /// Check that the process responds
@@ -74,7 +74,7 @@ pub(super) async fn get_metrics(Shared(state): Shared<Arc<State>>) -> Response {
 pub(super) async fn get_liveness(
     Shared(state): Shared<Arc<State>>,
 ) -> Result<&'static str, ApiError> {
-    match state.backend.get_liveness_failure() {
+    match state.health.get_liveness_failure() {
         Some(reason) => Err(ApiError::service_unavailable(reason)),
         None => Ok("ok\n"),
     }
@@ -87,11 +87,11 @@ pub(super) async fn get_liveness(
     responses((status = OK, description = "The validator is healthy", content((String = "text/plain")))),
 )]
 pub(super) async fn get_readiness(Shared(state): Shared<Arc<State>>) -> Result<String, ApiError> {
-    if let Some(reason) = state.backend.get_unready_reason() {
+    if let Some(reason) = state.health.get_unready_reason() {
         return Err(ApiError::service_unavailable(reason));
     }
     state.check_ready()?;
-    let warnings = state.backend.get_health().warnings.into_iter();
+    let warnings = state.health.get_health().warnings.into_iter();
     Ok(warnings.fold("ok\n".to_owned(), |body, warning| {
         format!("{body}warning: {warning}\n")
     }))

@@ -53,7 +53,7 @@ pub(super) async fn submit_transfers(
     let max_bytes = state.limits.max_request_bytes;
     let body = read_body(&context, request.into_body(), max_bytes).await?;
     // An HTTP/1.1 client that is still sending would not see the refusal.
-    let result_format = result_format?;
+    let admitter = state.get_admitter()?;
 
     let received_at = Instant::now();
     let is_small = body.len() <= MAX_INLINE_BODY_BYTES;
@@ -69,6 +69,7 @@ pub(super) async fn submit_transfers(
     }
     let submission = Submission {
         state,
+        admitter,
         caller,
         arrival,
         received_at,
@@ -87,7 +88,7 @@ pub(super) async fn submit_transfers(
     }
     let schedule = SealSchedule {
         admitted_at_ms,
-        seal_times_ms: state.backend.get_seal_times_ms(),
+        seal_times_ms: admitter.submitter.get_seal_times_ms(),
     };
     let mut value =
         HeaderValue::try_from(schedule.to_string()).expect("a schedule is printable ASCII");

@@ -73,9 +73,9 @@ async fn certify_absences(
     caller: &Caller,
     claims: Vec<AbsenceClaim>,
 ) -> Result<Vec<AbsenceCertificate>, ApiError> {
-    let tip = state.backend.get_chain_state();
+    let tip = state.reader.get_chain_state();
     let configuration = tip.get_configuration();
-    let byte_count = claims.len() * (configuration.get_max_faults() + 1) * SIGNATURE_BYTES;
+    let byte_count = claims.len() * configuration.get_quorum() * SIGNATURE_BYTES;
     caller
         .reservation
         .add_bytes(byte_count, Priority::Completion)?;
@@ -97,22 +97,22 @@ async fn certify_absences(
             .filter_map(|claim| tip.find_history_query(claim)),
     );
     let client = &caller.connection.client;
-    let (class, batcher) = match state.backend.can_answer_from_live_tables(&queries) {
+    let (class, batcher) = match state.reader.can_answer_from_live_tables(&queries) {
         true => (WorkClass::Attestation, &client.absence_requests),
         false => (
             WorkClass::HistoryAttestation,
             &client.history_absence_requests,
         ),
     };
-    let (backend, connection) = (state.backend.clone(), caller.connection.clone());
+    let (attester, connection) = (state.get_attester()?.clone(), caller.connection.clone());
     let process = move |requests: Vec<(Vec<AbsenceClaim>, _)>| {
-        let (backend, connection) = (backend.clone(), connection.clone());
+        let (attester, connection) = (attester.clone(), connection.clone());
         async move {
             let _permit = connection.jobs.acquire_permit(class).await?;
             let claims = Vec::from_iter(requests.iter().flat_map(|request| request.0.clone()));
-            let signatures = backend.request_attestations(Assertion::Absences(claims.clone()));
+            let signatures = attester.request_attestations(Assertion::Absences(claims.clone()));
             let signatures = signatures.await.map_err(|_| {
-                ApiError::service_unavailable("fewer than f + 1 validators attested the absence")
+                ApiError::service_unavailable("fewer validators than a quorum attested the absence")
             })?;
             let mut certificates = AbsenceCertificate::build_all(&claims, &signatures).into_iter();
             let take_part =

@@ -19,14 +19,14 @@ use tokio::time::Instant;
 use super::answer::Answer;
 use super::pending::{Decision, PendingTable, PendingTransfer, TransferIdentity};
 use super::quota::Overload;
-use crate::backend::{Backend, BackendError};
+use crate::backend::{BackendError, ChainReader, Submitter};
 use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::batcher::{Batcher, Ticket};
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 
 /// The unit in which requests take turns. Smaller ones of any connections are admitted together,
-/// which shares a batch verification, a round of index reads and a WAL record (`journal/api-admission.md`).
+/// which shares a batch verification, a round of index reads and a WAL record.
 const TRANSFERS_PER_JOB: usize = 512;
 /// What a request weighs in a shared job besides its transfers: the cost of finding that it is the
 /// one with a bad signature.
@@ -147,22 +147,25 @@ pub(super) enum RepeatPolicy {
 type SharedJobs = Batcher<QueuedCandidates, Option<Admissions>>;
 
 pub(crate) struct Admitter {
-    pub pending: PendingTable,
+    pub submitter: Arc<dyn Submitter>,
+    pending: Arc<PendingTable>,
     verifier: Arc<dyn Verifier>,
-    backend: Arc<dyn Backend>,
+    reader: Arc<dyn ChainReader>,
     shared_jobs: Arc<SharedJobs>,
 }
 
 impl Admitter {
     pub fn new(
-        pending: PendingTable,
+        pending: Arc<PendingTable>,
         verifier: Arc<dyn Verifier>,
-        backend: Arc<dyn Backend>,
+        reader: Arc<dyn ChainReader>,
+        submitter: Arc<dyn Submitter>,
     ) -> Arc<Self> {
         Arc::new(Self {
             pending,
             verifier,
-            backend,
+            reader,
+            submitter,
             shared_jobs: Batcher::new(TRANSFERS_PER_JOB, 1),
         })
     }
@@ -233,20 +236,20 @@ impl Admitter {
     pub fn restore_transfers(&self, transfers: &[Transfer]) {
         let (persisted, receiver) = oneshot::channel();
         let _ = persisted.send(());
-        let tip = self.backend.get_chain_state();
+        let tip = self.reader.get_chain_state();
         let verifier = self.verifier.bind_configuration(tip.get_configuration());
         let references = Vec::from_iter(transfers.iter().map(Transfer::as_ref));
         let revoked = find_invalid(&references, |transfers| {
             tip.get_configuration().get_number() == 0 || verifier.verify_batch(&[], transfers)
         });
-        let now_ms = self.backend.get_clock_ms().max(tip.get_next_start_ms());
+        let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
         (self.pending).restore_transfers(transfers, &revoked, now_ms, &receiver.shared());
     }
 
     /// The search for a bad signature costs up to ten times more than a verification. So a request
     /// that has one is left out, and pays for the search in a job of its own.
     fn admit_together(&self, requests: &[QueuedCandidates]) -> Vec<Option<Admissions>> {
-        let tip = self.backend.get_chain_state();
+        let tip = self.reader.get_chain_state();
         let mut chunks = Vec::from_iter(
             requests
                 .iter()
@@ -267,7 +270,7 @@ impl Admitter {
     }
 
     fn admit_alone(&self, candidates: &QueuedCandidates, policy: RepeatPolicy) -> Admissions {
-        let tip = self.backend.get_chain_state();
+        let tip = self.reader.get_chain_state();
         let mut chunk = self.screen_candidates(&tip, candidates);
         let Chunk {
             admissions,
@@ -297,7 +300,7 @@ impl Admitter {
         let (candidates, is_late) = (&queued.candidates, queued.deadline <= Instant::now());
         let parameters = tip.get_configuration().get_parameters();
         // The chain's time stands still in a halt.
-        let now_ms = self.backend.get_clock_ms().max(tip.get_next_start_ms());
+        let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
         let mut admissions = Vec::with_capacity(candidates.len());
         let mut unverified = Vec::with_capacity(candidates.len());
         for (index, candidate) in candidates.iter().enumerate() {
@@ -376,7 +379,7 @@ impl Admitter {
         }
         self.pending.release_quota(unsubmitted_bytes);
         if !transfers.is_empty() {
-            (self.backend).submit(transfers, tip.get_configuration(), persisted);
+            (self.submitter).submit_transfers(transfers, tip.get_configuration(), persisted);
         }
         let mut decisions = decisions.into_iter();
         for chunk in chunks.iter_mut() {
@@ -411,8 +414,8 @@ impl Admitter {
         entries: &[&Arc<PendingTransfer>],
     ) -> Result<Vec<bool>, BackendError> {
         let keys: Vec<_> = entries.iter().map(|entry| entry.identity.key).collect();
-        let lookups = self.backend.look_up_transfers(&keys)?;
-        let next_start_ms = self.backend.get_chain_state().get_next_start_ms();
+        let lookups = self.reader.look_up_transfers(&keys)?;
+        let next_start_ms = self.reader.get_chain_state().get_next_start_ms();
         Ok(self.pending.apply_lookups(entries, lookups, next_start_ms))
     }
 

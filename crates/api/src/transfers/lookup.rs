@@ -29,10 +29,10 @@ pub(crate) async fn look_up_claims(
     (caller.reservation).add_bytes(claims.len() * ANSWER_BYTES, Priority::Admission)?;
     // A transfer moves from the table to the index to the history, which are read in that order.
     let keys = Vec::from_iter(claims.iter().map(|claim| claim.key));
-    let persistences = state.admitter.pending.find_keys(&keys);
+    let persistences = state.pending.find_keys(&keys);
     let entries = search_index(state, caller, keys).await?;
     let (tip, finalized_slot) = (
-        state.backend.get_chain_state(),
+        state.reader.get_chain_state(),
         state.chain.get_finalized_slot(),
     );
 

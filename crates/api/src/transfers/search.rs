@@ -37,12 +37,12 @@ pub(super) async fn search_index(
         return Ok(Vec::new());
     }
     if keys.len() <= MAX_INLINE_KEYS
-        && let Some(entries) = state.backend.find_cached_entries(&keys)
+        && let Some(entries) = state.reader.find_cached_entries(&keys)
     {
         return Ok(entries);
     }
-    let backend = state.backend.clone();
-    let result = caller.run_job(WorkClass::Index, move || backend.look_up_transfers(&keys));
+    let reader = state.reader.clone();
+    let result = caller.run_job(WorkClass::Index, move || reader.look_up_transfers(&keys));
     (result.await?).map_err(|cause| ApiError::storage_failure("read the transfer index", cause))
 }
 
@@ -92,13 +92,13 @@ async fn read_history(
 ) -> Result<Vec<Finding>, ApiError> {
     let mut findings = Vec::with_capacity(queries.len());
     for part in queries.chunks(QUERIES_PER_JOB) {
-        let (backend, job_queries) = (state.backend.clone(), part.to_vec());
+        let (reader, job_queries) = (state.reader.clone(), part.to_vec());
         // A hung cold store can hold every permit of the history.
-        let class = match backend.can_answer_from_live_tables(part) {
+        let class = match reader.can_answer_from_live_tables(part) {
             true => WorkClass::Index,
             false => WorkClass::History,
         };
-        let job = caller.run_job(class, move || backend.look_up_history(&job_queries));
+        let job = caller.run_job(class, move || reader.look_up_history(&job_queries));
         let max_duration = HISTORY_TIMEOUT + HISTORY_TIMEOUT_PER_KEY * part.len() as u32;
         let timer = async {
             sleep(max_duration).await;

@@ -1,5 +1,6 @@
 //! The results of a submission. No replay of signed bytes can contradict one (R7).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Overloaded};
@@ -11,7 +12,7 @@ use delmora_types::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::attach_absences;
-use super::admission::{Admission, Admissions, Candidate, RepeatPolicy};
+use super::admission::{Admission, Admissions, Admitter, Candidate, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
 use super::pending::PERSISTENCE_TIMEOUT;
 use super::receipts::{attach_receipts, attach_repeat_receipts};
@@ -39,6 +40,7 @@ pub(crate) struct SubmissionResults {
 /// One request to `POST /v1/transfers`.
 pub(crate) struct Submission<'a> {
     pub state: &'a State,
+    pub admitter: &'a Arc<Admitter>,
     pub caller: &'a Caller,
     pub arrival: Instant,
     /// When the last byte of the body arrived.
@@ -72,10 +74,8 @@ impl Submission<'_> {
         }
         let results = Vec::from_iter(answers.into_iter().map(|answer| answer.result));
         let refused = results.iter().find(|result| result.status == Overloaded);
-        let is_backlogged =
-            (refused.and_then(|result| result.debtor_member)).is_some_and(|member| {
-                has_queue_timeout || self.state.admitter.pending.is_backlogged(member)
-            });
+        let is_backlogged = (refused.and_then(|result| result.debtor_member))
+            .is_some_and(|member| has_queue_timeout || self.state.pending.is_backlogged(member));
         Ok(SubmissionResults {
             results,
             admitted_at_ms,
@@ -89,10 +89,9 @@ impl Submission<'_> {
         policy: RepeatPolicy,
         queued_at: Instant,
     ) -> Result<Admissions, ApiError> {
-        let admitting =
-            self.state
-                .admitter
-                .admit_transfers(self.caller, candidates, policy, queued_at);
+        let admitting = self
+            .admitter
+            .admit_transfers(self.caller, candidates, policy, queued_at);
         let result = timeout(self.wait_timeout + PERSISTENCE_TIMEOUT, admitting).await;
         result.map_err(|_| ApiError::service_unavailable("the admission timed out; resubmit"))?
     }
@@ -164,7 +163,7 @@ impl Submission<'_> {
         let search = async {
             let keys = transfers.iter().map(|(_, transfer)| transfer.get_key());
             let entries = search_index(state, caller, keys.collect()).await?;
-            let tip = state.backend.get_chain_state();
+            let tip = state.reader.get_chain_state();
             let build_query =
                 |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
             let (queries, live_entries): (Vec<_>, Vec<_>) = (transfers.iter().zip(&entries))
@@ -212,7 +211,7 @@ impl Submission<'_> {
         // An error has made the affected answers retryable, here and below.
         let class = self.has_receipts.then_some(WorkClass::Submit);
         let _ = attach_receipts(state, caller, answers, class).await;
-        let tip = state.backend.get_chain_state();
+        let tip = state.reader.get_chain_state();
         let verifier = OwnEvidence(tip.get_configuration().get_parameters());
         let (mut claims, mut repeats) = (Vec::new(), Vec::new());
         for (index, transfer) in iter_transfers(candidates).filter(|_| self.has_receipts) {

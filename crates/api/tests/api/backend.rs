@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use delmora_api::{Backend, BackendError};
+use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -106,41 +106,7 @@ impl Default for MemoryBackend {
     }
 }
 
-impl Backend for MemoryBackend {
-    fn get_status(&self) -> Status {
-        let ledger = self.ledger.lock();
-        let tip = ledger.blocks.last().map(|block| block.link);
-        Status {
-            health: None,
-            state: ValidatorState::Ready,
-            validator: ValidatorIndex(0),
-            finalized_slot: tip.map_or(Slot(0), |link| link.slot),
-            chain_hash: tip.map_or(Hash([0; 32]), |link| link.chain_hash),
-            signing_floor: Slot(0),
-            peers: ledger.peers.clone(),
-        }
-    }
-
-    fn get_unready_reason(&self) -> Option<String> {
-        self.ledger.lock().unready_reason.clone()
-    }
-
-    fn render_metrics(&self) -> String {
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.ledger.lock().registry).unwrap();
-        text
-    }
-
-    fn submit(&self, transfers: Vec<Transfer>, _: &Configuration, persisted: oneshot::Sender<()>) {
-        let mut ledger = self.ledger.lock();
-        ledger.held.extend(transfers.iter().cloned());
-        ledger.submitted.extend(transfers);
-        match &mut ledger.deferred_writes {
-            Some(writes) => writes.push(persisted),
-            None => drop(persisted.send(())),
-        }
-    }
-
+impl ChainReader for MemoryBackend {
     fn look_up_transfers(
         &self,
         keys: &[TransferKey],
@@ -267,6 +233,73 @@ impl Backend for MemoryBackend {
         Ok(StatementPage { slots, last_slot })
     }
 
+    fn list_configuration_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
+        let (mut governance, ledger) = (
+            Governance::from_genesis(&self.network.genesis),
+            self.ledger.lock(),
+        );
+        let proofs = ledger
+            .blocks
+            .iter()
+            .filter_map(|block| governance.replay_block(block));
+        proofs.skip(after as usize).take(max_count).collect()
+    }
+
+    fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
+        self.ledger.lock().checkpoint.clone()
+    }
+
+    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.has_quorum(self.get_chain_state().get_configuration())
+    }
+}
+
+impl HealthReporter for MemoryBackend {
+    fn get_status(&self) -> Status {
+        let ledger = self.ledger.lock();
+        let tip = ledger.blocks.last().map(|block| block.link);
+        Status {
+            health: None,
+            state: ValidatorState::Ready,
+            validator: ValidatorIndex(0),
+            finalized_slot: tip.map_or(Slot(0), |link| link.slot),
+            chain_hash: tip.map_or(Hash([0; 32]), |link| link.chain_hash),
+            signing_floor: Slot(0),
+            peers: ledger.peers.clone(),
+        }
+    }
+
+    fn get_unready_reason(&self) -> Option<String> {
+        self.ledger.lock().unready_reason.clone()
+    }
+
+    fn render_metrics(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.ledger.lock().registry).unwrap();
+        text
+    }
+}
+
+impl Submitter for MemoryBackend {
+    fn submit_transfers(
+        &self,
+        transfers: Vec<Transfer>,
+        _: &Configuration,
+        persisted: oneshot::Sender<()>,
+    ) {
+        let mut ledger = self.ledger.lock();
+        ledger.held.extend(transfers.iter().cloned());
+        ledger.submitted.extend(transfers);
+        match &mut ledger.deferred_writes {
+            Some(writes) => writes.push(persisted),
+            None => drop(persisted.send(())),
+        }
+    }
+
+    fn submit_record(&self, record: GovernanceRecord) {
+        self.ledger.lock().records.push(record);
+    }
+
     fn get_clock_ms(&self) -> u64 {
         get_unix_time_ms().saturating_add_signed(self.ledger.lock().clock_offset_ms)
     }
@@ -274,7 +307,9 @@ impl Backend for MemoryBackend {
     fn get_seal_times_ms(&self) -> Vec<u64> {
         self.ledger.lock().seal_times_ms.clone()
     }
+}
 
+impl Attester for MemoryBackend {
     fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet> {
         let ((sender, receiver), mut ledger) = (oneshot::channel(), self.ledger.lock());
         let (signatures, lock) = (
@@ -289,30 +324,6 @@ impl Backend for MemoryBackend {
             });
         }
         receiver
-    }
-
-    fn list_configuration_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
-        let (mut governance, ledger) = (
-            Governance::from_genesis(&self.network.genesis),
-            self.ledger.lock(),
-        );
-        let proofs = ledger
-            .blocks
-            .iter()
-            .filter_map(|block| governance.replay_block(block));
-        proofs.skip(after as usize).take(max_count).collect()
-    }
-
-    fn submit_record(&self, record: GovernanceRecord) {
-        self.ledger.lock().records.push(record);
-    }
-
-    fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
-        self.ledger.lock().checkpoint.clone()
-    }
-
-    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
-        checkpoint.has_quorum(self.get_chain_state().get_configuration())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_api::{Backend, Limits};
+use delmora_api::{ChainReader, Limits, Submitter};
 use delmora_types::api::{
     ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest, TransferStatus,
 };

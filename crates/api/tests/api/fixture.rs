@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use delmora_api::{Api, Backend, Config, Limits, Server, TlsConfig};
+use delmora_api::{Api, ChainReader, Config, HealthReporter, Limits, Server, TlsConfig};
 use delmora_types::api::{
     BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SubmitRequest,
     SubmitResponse, TransferResult, TransferStatus,

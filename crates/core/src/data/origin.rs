@@ -4,7 +4,6 @@
 mod outcomes;
 mod restored;
 mod sealing;
-mod version_switch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -13,7 +12,6 @@ use std::sync::Arc;
 use delmora_types::{Configuration, MemberId, Slot, Transfer, TransferRef, find_invalid};
 
 pub(crate) use self::restored::RestoredTransfers;
-use self::version_switch::compute_max_kept_start_ms;
 use super::backlog::{Backlog, Queued, compute_max_start_ms, get_valid_range_ms};
 use super::credit::CREDIT_BLOCKS;
 use super::records::Records;
@@ -22,7 +20,7 @@ use super::seal_clock::SealClock;
 use crate::context::Context;
 use crate::message::BatchOffer;
 use crate::outbox::Outbox;
-use crate::{Action, Committee, RETENTION_SLOTS, Record};
+use crate::{Action, Committee, Record};
 
 /// The largest [`Record::Submitted`].
 const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -133,15 +131,6 @@ impl Origin {
         }
     }
 
-    /// Returns the `retain_through` of a new record. It shows a restart whether the record is of protocol
-    /// version 1, so in that version it ignores the delivered blocks, which may hold the switch.
-    fn get_retention_slot(&self, context: &Context) -> Slot {
-        match self.committee.get_protocol_version() {
-            1 => context.chain.get_finalized() + RETENTION_SLOTS,
-            _ => context.get_retention_slot(),
-        }
-    }
-
     /// Drops the transfers that `find_dropped` selects by index.
     fn drop_transfers(&mut self, find_dropped: impl FnOnce(&[TransferRef<'_>]) -> Vec<usize>) {
         let mut held = Vec::new();
@@ -168,14 +157,6 @@ impl Origin {
             queued.valid_ms =
                 get_valid_range_ms(queued.transfer.as_ref(), configuration.get_parameters());
         });
-        if previous.get_protocol_version() == 1 {
-            self.retain_transfers(|queued| {
-                let max_start_ms =
-                    compute_max_kept_start_ms(context, configuration, queued.retained_through);
-                // A validator that missed the switch keeps what version 2 would have admitted.
-                *queued.valid_ms.start() <= max_start_ms.max(queued.admitted_clock_ms)
-            });
-        }
         if self.restored_through.is_none() && previous.get_members() != configuration.get_members()
         {
             self.drop_transfers(|transfers| {
@@ -218,14 +199,7 @@ impl Origin {
                 .accepts_transfer(transfer.as_ref(), configuration)
         });
         let parameters = self.committee.get_parameters();
-        if configuration.get_protocol_version() == 1 {
-            // The switch may have followed their admission, which their record would not show.
-            let max_start_ms = compute_max_start_ms(context.get_clock_ms(), parameters);
-            transfers.retain(|transfer| {
-                *get_valid_range_ms(transfer.as_ref(), parameters).start() <= max_start_ms
-            });
-        }
-        let retain_through = self.get_retention_slot(context);
+        let retain_through = context.get_retention_slot();
         for transfer in &transfers {
             let queued = Queued::new(context, transfer.clone(), parameters, retain_through);
             self.backlog.push_transfer(queued, false);
@@ -242,14 +216,8 @@ impl Origin {
         restored_through: Slot,
     ) -> Vec<Transfer> {
         let (parameters, mut transfers) = (self.committee.get_parameters(), Vec::new());
-        for (retain_through, transfer) in restored.into_sorted() {
-            // A renewal before the switch is replayed would make a later record one of version 1.
-            let retained_through = match self.committee.get_protocol_version() {
-                1 => retain_through,
-                _ => Slot(0),
-            };
-            let mut queued = Queued::new(context, transfer.clone(), parameters, retained_through);
-            queued.admitted_clock_ms = 0;
+        for transfer in restored.into_sorted() {
+            let queued = Queued::new(context, transfer.clone(), parameters, Slot(0));
             self.backlog.push_transfer(queued, false);
             transfers.push(transfer);
         }
@@ -276,7 +244,7 @@ impl Origin {
 
     /// Logs again the pending transfers whose records a prune through `slot` may delete.
     pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
-        let (retain_through, mut transfers) = (self.get_retention_slot(context), Vec::new());
+        let (retain_through, mut transfers) = (context.get_retention_slot(), Vec::new());
         self.visit_transfers(|queued| {
             if queued.retained_through <= slot {
                 queued.retained_through = retain_through;

@@ -26,7 +26,7 @@ pub use self::recovery::{
 pub use self::sync::{SyncContent, SyncPayload, SyncReply, SyncRequest};
 
 /// As [`Message::Archived`], it tells a retired validator that the sender has read every block intact
-/// since its set took over (G5). Release 0.3.1 ignores that message, and never sends it.
+/// since its set took over (G5).
 pub(crate) const VERIFIED_ARCHIVE_SLOT: Slot = Slot(0);
 
 /// Traffic classes, each with its own queue and connection.

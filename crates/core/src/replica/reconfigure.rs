@@ -76,8 +76,6 @@ impl Replica {
         {
             return;
         }
-        context.first_proof_ms =
-            (self.proof_chain.proofs.first()).map(|proof| proof.header.timestamp_ms);
         context.committee = context.membership.get_current().clone();
         context.coin_shares = CoinShares::recover(context);
         context.peers.set_membership(&context.membership);

@@ -90,7 +90,7 @@ impl Restorer {
     }
 
     /// Takes the transfers of the next [`Record::Submitted`] entries, each with its `retain_through`.
-    pub fn restore_transfers(&mut self, transfers: Vec<(Slot, Transfer)>) {
+    pub fn restore_transfers(&mut self, transfers: Vec<Transfer>) {
         (self.submitted).add_transfers(&self.replica.context, transfers);
     }
 

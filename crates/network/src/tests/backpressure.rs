@@ -1,7 +1,7 @@
 //! Send queue overflow and receive windows.
 
 use super::harness::*;
-use crate::message::MESSAGE_OVERHEAD_BYTES;
+use crate::lane::MESSAGE_OVERHEAD_BYTES;
 use crate::{Event, Lane};
 
 #[test]

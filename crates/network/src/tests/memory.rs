@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use delmora_types::ValidatorIndex;
 
 use super::harness::*;
-use super::timeouts::{GREETING_0_3_1, connect_silent_peer};
+use super::timeouts::{GREETING, connect_silent_peer};
 use crate::framing::encode_prefix;
 use crate::permit::{LANE_MEMORY_BYTES, MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
 use crate::{Event, Lane};
@@ -22,7 +22,7 @@ struct FaultyPeer(rustls::Connection, TcpStream);
 impl FaultyPeer {
     /// Sends a long message without its last byte.
     fn start_message(cluster: &Cluster, index: usize) -> Self {
-        let (session, socket) = connect_silent_peer(cluster, index, Lane::Sync, GREETING_0_3_1);
+        let (session, socket) = connect_silent_peer(cluster, index, Lane::Sync, GREETING);
         let mut peer = Self(session, socket);
         peer.write_bytes(&(LONG_MESSAGE_BYTES as u32).to_be_bytes());
         peer.write_bytes(&build_payload(index as u32, LONG_MESSAGE_BYTES - 1));
@@ -178,7 +178,7 @@ fn unread_replies_to_faulty_peers_fit_the_memory_allowance_and_block_no_message(
     let [mut sender, mut honest] = cluster.start_connected();
     let limit_bytes = 4 * sender.handle.0.topology.lock().get_send_queue_bytes();
     let peers = Vec::from_iter((2..2 + PEER_COUNT).map(|index| {
-        let connection = connect_silent_peer(&cluster, index, Lane::Consensus, GREETING_0_3_1);
+        let connection = connect_silent_peer(&cluster, index, Lane::Consensus, GREETING);
         sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
         let replies = (0..100).map(|sequence| build_payload(sequence, 100_000));
         sender.send_messages(ValidatorIndex(index as u16), Lane::Sync, replies);
@@ -216,7 +216,7 @@ fn unwritten_messages_are_bounded_while_the_disk_hangs() {
         (sender.handle.0.send_memory).charge_payload(vec![0; limit_bytes / 2].into());
     // Each connection starts with an empty queue.
     for _ in 0..8 {
-        let connection = connect_silent_peer(&cluster, 2, Lane::Consensus, GREETING_0_3_1);
+        let connection = connect_silent_peer(&cluster, 2, Lane::Consensus, GREETING);
         sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
         let replies = (0..100).map(|sequence| build_payload(sequence, 100_000));
         sender.send_messages(ValidatorIndex(2), Lane::Sync, replies);
@@ -260,7 +260,7 @@ fn an_unsent_message_that_cannot_be_spilled_is_released_and_followed_by_a_reset(
 fn measure_unread_bytes() -> usize {
     let cluster = Cluster::new();
     let _receiver = cluster.start_validator(0);
-    let (mut session, mut socket) = connect_silent_peer(&cluster, 2, Lane::Sync, GREETING_0_3_1);
+    let (mut session, mut socket) = connect_silent_peer(&cluster, 2, Lane::Sync, GREETING);
     let ports = [socket.peer_addr(), socket.local_addr()]
         .map(|address| format!(":{:04X}", address.unwrap().port()));
     socket.set_write_timeout(Some(5 * SILENCE)).unwrap();

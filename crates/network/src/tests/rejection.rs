@@ -39,7 +39,10 @@ fn send_plaintext(cluster: &Cluster, stream: &mut TcpStream, key: &SecretKey, pl
     )
     .unwrap();
     let mut session = context.create_client_session(Lane::Consensus).unwrap();
-    session.writer().write_all(b"\0\0\0\x09process1\0").unwrap();
+    session
+        .writer()
+        .write_all(super::timeouts::GREETING)
+        .unwrap();
     session.writer().write_all(plaintext).unwrap();
     session.complete_io(stream).unwrap();
 }

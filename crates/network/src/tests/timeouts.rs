@@ -15,8 +15,7 @@ use crate::{Event, Lane, Topology};
 
 /// Longer than the receive timeout.
 const IDLE_TIME: Duration = Duration::from_secs(21);
-pub const GREETING_0_3_1: &[u8] = b"\0\0\0\x0aprocess1\0\x01";
-const GREETING_WITH_KEEPALIVES: &[u8] = b"\0\0\0\x0bprocess1\0\x01\x01";
+pub const GREETING: &[u8] = b"\0\0\0\x0bprocess1\0\x01\x01";
 
 /// Connects to validator 0 as `peer`, and sends only `greeting`.
 pub fn connect_silent_peer(
@@ -56,15 +55,13 @@ fn connections_that_a_proxy_discards_are_replaced() {
 }
 
 #[test]
-fn a_silent_lane_is_closed_only_if_its_peer_has_periodic_traffic_there() {
+fn a_silent_lane_is_closed() {
     let cluster = Cluster::new();
     let _validator = cluster.start_validator(0);
-    let (mut idle_session, mut idle_socket) =
-        connect_silent_peer(&cluster, 1, Lane::Sync, GREETING_0_3_1);
     let silent_peers = [
-        (2, Lane::Consensus, GREETING_0_3_1),
-        (3, Lane::Batch, GREETING_WITH_KEEPALIVES),
-        (3, Lane::Sync, GREETING_WITH_KEEPALIVES),
+        (2, Lane::Consensus, GREETING),
+        (3, Lane::Batch, GREETING),
+        (3, Lane::Sync, GREETING),
         (1, Lane::Batch, b""),
     ];
     let connections = silent_peers
@@ -76,20 +73,18 @@ fn a_silent_lane_is_closed_only_if_its_peer_has_periodic_traffic_there() {
             result.is_err_and(|error| error.kind() == ErrorKind::ConnectionReset)
         });
     }
-    // The idle lane of release 0.3.1 is open, and has carried only the greeting.
-    idle_socket.set_nonblocking(true).unwrap();
-    let error = loop {
-        match idle_session.read_tls(&mut idle_socket) {
-            Ok(byte_count) => assert!(byte_count > 0),
-            Err(error) => break error,
-        }
-    };
-    assert_eq!(error.kind(), ErrorKind::WouldBlock);
-    let state = idle_session.process_new_packets().unwrap();
-    assert_eq!(
-        state.plaintext_bytes_to_read(),
-        GREETING_WITH_KEEPALIVES.len()
-    );
+}
+
+#[test]
+fn a_peer_of_release_0_3_1_is_refused() {
+    let cluster = Cluster::new();
+    let mut validator = cluster.start_validator(0);
+    let plaintext = b"\0\0\0\x0aprocess1\0\x01\0\0\0\x02ok";
+    let _peer = connect_silent_peer(&cluster, 1, Lane::Consensus, plaintext);
+    validator.wait_for_event(|event| {
+        assert!(!matches!(event, Event::Message { .. }), "{event:?}");
+        matches!(event, Event::Disconnected { .. })
+    });
 }
 
 #[test]
@@ -141,12 +136,11 @@ fn a_peer_is_reached_although_every_connect_exceeds_the_connect_timeout() {
 /// Connects with a first `round_trip`, and returns the keepalives until the receive timeout. Both
 /// count liveness checks, so speed has no effect.
 fn count_keepalives(cluster: &Cluster, lane: Lane, round_trip: Duration) -> usize {
-    let (mut session, mut socket) =
-        connect_late_peer(cluster, 1, lane, GREETING_WITH_KEEPALIVES, round_trip);
+    let (mut session, mut socket) = connect_late_peer(cluster, 1, lane, GREETING, round_trip);
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     while session.read_tls(&mut socket).is_ok_and(|count| count > 0) {}
     let state = session.process_new_packets().unwrap();
-    (state.plaintext_bytes_to_read() - GREETING_WITH_KEEPALIVES.len()) / size_of::<u32>()
+    (state.plaintext_bytes_to_read() - GREETING.len()) / size_of::<u32>()
 }
 
 #[test]
@@ -225,7 +219,7 @@ fn a_peer_whose_first_byte_exceeds_the_accept_timeout_connects_at_its_next_attem
     let mut validator = cluster.start_validator(0);
     measure_idle_lifetime(&cluster);
     let delay = HANDSHAKE_TIMEOUT + Duration::from_millis(500);
-    let _peer = connect_late_peer(&cluster, 1, Lane::Consensus, GREETING_0_3_1, delay);
+    let _peer = connect_late_peer(&cluster, 1, Lane::Consensus, GREETING, delay);
     validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
 }
 

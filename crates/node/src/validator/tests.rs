@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use delmora_api::Backend;
+use delmora_api::HealthReporter;
 use delmora_types::Parameters;
 use delmora_types::clock::get_unix_time;
 use delmora_types::dealer::deal_network;

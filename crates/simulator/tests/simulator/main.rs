@@ -13,4 +13,3 @@ mod sampled_view_faults;
 mod sampled_views;
 mod seeds;
 mod support;
-mod version_switch;

@@ -368,25 +368,6 @@ fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
     Ok(())
 }
 
-/// See `journal/bugs/kb237-pending-across-the-switch.md`.
-#[test]
-fn an_origin_drops_a_transfer_whose_expiry_only_version_1_admitted() -> Verdict {
-    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
-    let mut body = simulation.create_transfer().as_ref().to_body();
-    let parameters = &simulation.get_scenario().parameters;
-    body.expires_at_ms = parameters.genesis_time_ms + 10 * parameters.get_deduplication_window_ms();
-    body.remittance = "x".repeat(4_000);
-    let transfers = Vec::from_iter((0..50).map(|amount_minor| {
-        body.amount_minor = amount_minor;
-        simulation.sign_transfer(&body)
-    }));
-    simulation.submit_transfers(ValidatorIndex(0), transfers);
-    assert!(simulation.get_charged_bytes(ValidatorIndex(0)) > 200_000);
-    simulation.run_for(3_000)?;
-    assert!(simulation.get_charged_bytes(ValidatorIndex(0)) < 200_000);
-    Ok(())
-}
-
 #[test]
 fn a_retired_validator_gets_no_block_after_its_handover() -> Verdict {
     let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL])?;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ConfigurationProof;
 use crate::api::EvidenceVerifier;
+use crate::attestation::verify_attestations;
 use crate::error::ensure;
 use crate::{
     AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, ExecutionProof,
@@ -156,15 +157,21 @@ impl ConfigurationHistory {
     pub fn check_signers(&self, minority_signatures: Option<&SignatureSet>) -> Result<()> {
         self.check_trusted_number()?;
         let number = (self.pinned_number).unwrap_or(self.get_latest().get_number());
-        let count = (self.verifiers)
-            .partition_point(|verifier| verifier.get_configuration().get_number() <= number);
-        let mut sets = self.verifiers[count - 1..].iter();
+        let mut sets = self.iter_trusted_sets();
         minority_signatures
             .is_none_or(|signatures| {
-                sets.any(|verifier| verifier.get_configuration().has_honest_signer(signatures))
+                sets.any(|configuration| configuration.has_honest_signer(signatures))
             })
             .then_some(())
             .ok_or(Error::EndedSet { number })
+    }
+
+    /// Iterates over the pinned configuration and the later ones, or else over the latest.
+    fn iter_trusted_sets(&self) -> impl Iterator<Item = &Configuration> {
+        let number = (self.pinned_number).unwrap_or(self.get_latest().get_number());
+        let count = (self.verifiers)
+            .partition_point(|verifier| verifier.get_configuration().get_number() <= number);
+        (self.verifiers[count - 1..].iter()).map(GenesisVerifier::get_configuration)
     }
 
     /// See [`FinalizedBlock::verify`].
@@ -223,7 +230,11 @@ impl EvidenceVerifier for ConfigurationHistory {
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
         let (configuration, verifier) = self.find_attesters(&certificate.signatures);
-        certificate.verify(claim, configuration, verifier)?;
-        self.check_signers(Some(&certificate.signatures))
+        let digest = certificate.compute_digest(claim);
+        verify_attestations(&digest, &certificate.signatures, configuration, verifier)?;
+        self.check_signers(Some(&certificate.signatures))?;
+        let has_quorum = |set| certificate.check_quorum(set).is_ok();
+        let set = self.iter_trusted_sets().find(|set| has_quorum(set));
+        certificate.check_quorum(set.unwrap_or(self.get_latest()))
     }
 }

@@ -1,9 +1,8 @@
 //! Collects an origin's pending transfers from the WAL, which has a copy from each renewal.
 
 use ahash::HashMap;
-use delmora_types::{Slot, Transfer};
+use delmora_types::Transfer;
 
-use super::version_switch::compute_max_kept_start_ms;
 use crate::context::Context;
 use crate::data::backlog::get_valid_range_ms;
 use crate::data::copies::{BodyId, to_body_id};
@@ -11,38 +10,34 @@ use crate::data::copies::{BodyId, to_body_id};
 /// One copy of each body that a later block can still apply.
 #[derive(Default)]
 pub(crate) struct RestoredTransfers {
-    /// With their deadlines and their last records' `retain_through`, in the order of their first records.
-    transfers: Vec<(u64, (Slot, Transfer))>,
+    /// With their deadlines, in the order of their first records.
+    transfers: Vec<(u64, Transfer)>,
     indexes: HashMap<BodyId, usize>,
 }
 
 impl RestoredTransfers {
-    /// Adds the transfers of the next records, each with its record's `retain_through`.
-    pub fn add_transfers(&mut self, context: &Context, transfers: Vec<(Slot, Transfer)>) {
+    /// Adds the transfers of the next records.
+    pub fn add_transfers(&mut self, context: &Context, transfers: Vec<Transfer>) {
         let tip = &context.chain.state;
         let configuration = tip.get_configuration();
-        for (retain_through, transfer) in transfers {
-            let (start_ms, deadline_ms) =
-                get_valid_range_ms(transfer.as_ref(), configuration.get_parameters()).into_inner();
-            if deadline_ms < tip.get_next_start_ms()
-                || start_ms > compute_max_kept_start_ms(context, configuration, retain_through)
-            {
+        for transfer in transfers {
+            let deadline_ms =
+                *get_valid_range_ms(transfer.as_ref(), configuration.get_parameters()).end();
+            if deadline_ms < tip.get_next_start_ms() {
                 continue;
             }
             let id = to_body_id(&transfer.as_ref().compute_body_hash());
             let index = *self.indexes.entry(id).or_insert(self.transfers.len());
             match self.transfers.get_mut(index) {
                 // The earlier copy may have the signature of a replaced key.
-                Some((_, earlier)) => *earlier = (retain_through, transfer),
-                None => self
-                    .transfers
-                    .push((deadline_ms, (retain_through, transfer))),
+                Some((_, earlier)) => *earlier = transfer,
+                None => self.transfers.push((deadline_ms, transfer)),
             }
         }
     }
 
     /// Returns the transfers by deadline, since renewals have lost the order of their submission.
-    pub(super) fn into_sorted(mut self) -> Vec<(Slot, Transfer)> {
+    pub(super) fn into_sorted(mut self) -> Vec<Transfer> {
         self.transfers.sort_by_key(|(deadline_ms, _)| *deadline_ms);
         Vec::from_iter(self.transfers.into_iter().map(|(_, transfer)| transfer))
     }
