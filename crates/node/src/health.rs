@@ -33,15 +33,14 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         has_duplicate_key(state)
             .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
-        (index.uncompared_slot_count > 0)
-            .then(|| format!("comparing the migrated index: {} slots remain", index.uncompared_slot_count)),
         // Replacing another disk now could destroy the last copies of these blocks.
-        (missing_block_count > 0 && report.is_restoration_urgent(state.get_committee().get_quorum()))
-            .then(|| format!("restoring the archive: {missing_block_count} slots are missing, and {}", describe_holders(report))),
-        // A rolling upgrade must wait here, or no validator could answer the search before a submission.
-        index.is_rechecking_recent_history.then(|| {
-            "rechecking id history: the last three windows of an earlier release are not loaded again yet"
-                .to_owned()
+        (missing_block_count > 0
+            && report.is_restoration_urgent(state.get_committee().get_quorum()))
+        .then(|| {
+            format!(
+                "restoring the archive: {missing_block_count} slots are missing, and {}",
+                describe_holders(report)
+            )
         }),
         describe_signing_floor(report),
         describe_boot_wait(report),
@@ -70,11 +69,10 @@ pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
     (!reasons.is_empty()).then(|| reasons.join("; "))
 }
 
-/// Returns whether a write fails, votes wait for a hung WAL, or appends wait for an uncompared index.
+/// Returns whether a write fails, or votes wait for a hung WAL.
 pub(crate) fn is_disk_failing(state: &SharedState) -> bool {
     state.get_disk_failure().is_some()
         || state.wal_health.get_operation_duration() > HUNG_DISK_THRESHOLD
-        || state.reader.get_index_statistics().uncompared_slot_count > 0
 }
 
 /// Names the store whose operation neither succeeds nor fails.

@@ -58,9 +58,6 @@ pub enum StorageError {
     /// The statement index of this slot is damaged or missing. A background task rebuilds it.
     #[error("the statement index of slot {slot} is not rebuilt yet")]
     StatementsUnavailable { slot: Slot },
-    /// The migration cannot read the database of a version 1 transfer index.
-    #[error("transfer index of version 1: {0}")]
-    Index(rusqlite::Error),
     /// The cold store is misconfigured, unreachable or returned other bytes than were uploaded.
     #[error("cold store: {reason}")]
     ColdStore { reason: String },

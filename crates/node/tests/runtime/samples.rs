@@ -55,7 +55,7 @@ async fn version_1_sample_starts() {
 /// These samples' pending transfer has a deadline, after which it cannot be finalized.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn version_2_and_3_samples_start() {
-    for name in ["network-v2", "network-v3"] {
+    for name in ["network-v2", "network-v3", "network-v3-release-0.4.0"] {
         let mut cluster = load_sample(name);
         start_sample(&mut cluster).await;
         let slot = cluster.fetch_status(0).await.finalized_slot;

@@ -129,11 +129,6 @@ impl ArchiveReader {
         block.ok_or(StorageError::Corrupt { slot })
     }
 
-    /// Returns `None` if the block of `slot` is damaged or missing.
-    pub(crate) fn count_applied_transfers(&self, slot: Slot) -> Result<Option<u64>> {
-        self.read_any_copy(slot, Tier::Cold, Segment::count_applied_transfers)
-    }
-
     /// Returns `None` if the batch is damaged or missing.
     pub(crate) fn read_staged_batch(&self, staged: &StagedBatch) -> Result<Option<Batch>> {
         let StagedBatch {

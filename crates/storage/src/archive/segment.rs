@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Outcome, Slot};
+use delmora_types::{FinalizedBlock, Slot};
 
 use super::layout::{Layout, Version};
 use super::record::{Body, Record, SlotSummary};
@@ -101,18 +101,6 @@ impl Segment {
     pub fn read_summary(&self, slot: Slot) -> Result<Option<SlotSummary>> {
         Ok((self.read_summary_bytes(slot)?)
             .and_then(|(entry, bytes)| decode_summary(entry, &bytes)))
-    }
-
-    /// Reads only the summary in a segment of version 1, which has the outcomes there.
-    pub fn count_applied_transfers(&self, slot: Slot) -> Result<Option<u64>> {
-        let is_applied = |byte: &u8| *byte == Outcome::Applied as u8;
-        Ok(match self.read_summary_bytes(slot)? {
-            Some((entry, trailer)) if entry.version_1_link.is_some() => {
-                version_1::decode_outcomes(&trailer)
-                    .map(|outcomes| outcomes.into_iter().filter(is_applied).count() as u64)
-            }
-            _ => (self.read_block_summary(slot)?).map(|summary| summary.applied_count as u64),
-        })
     }
 
     fn read_summary_bytes(&self, slot: Slot) -> Result<Option<(&TableEntry, Bytes)>> {

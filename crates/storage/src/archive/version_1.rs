@@ -83,6 +83,6 @@ pub(super) fn decode_body(block: &[u8], trailer: &[u8]) -> Option<Body> {
     })
 }
 
-pub(super) fn decode_outcomes(trailer: &[u8]) -> Option<Vec<u8>> {
+fn decode_outcomes(trailer: &[u8]) -> Option<Vec<u8>> {
     Some(borsh::from_slice::<Trailer>(trailer).ok()?.outcomes)
 }

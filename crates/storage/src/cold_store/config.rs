@@ -24,7 +24,7 @@ pub struct ColdStoreConfig {
     /// Local segments beyond this size are moved, oldest first. The two newest always stay.
     pub local_budget_bytes: u64,
     /// S3 settings by their `object_store` names, such as `endpoint`, `region` and `access_key_id`.
-    /// They override the `AWS_*` environment variables.
+    /// They override the `AWS_*` environment variables. Only `proxy_url` selects a proxy.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub options: std::collections::BTreeMap<String, String>,
 }

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use super::backend::read_object_file;
+use super::s3_settings::find_proxy_address;
 use super::{Backend, ColdStoreConfig, build_error};
 use crate::data_directory::Identity;
 use crate::operation_tracker::OperationTracker;
@@ -33,6 +34,8 @@ pub(super) struct ObjectBackend {
     directory: Option<Directory>,
     /// `NETWORK_ID/PUBLIC_KEY`, the end of `prefix`.
     owner_path: String,
+    /// The start of each error of a request. It names the proxy, if there is one.
+    error_prefix: String,
     tracker: Arc<OperationTracker>,
     cancellation: CancellationToken,
     /// `None` only during drop.
@@ -61,6 +64,8 @@ impl ObjectBackend {
             client,
             prefix: owner_path.split('/').fold(prefix, ObjectPath::join),
             owner_path,
+            error_prefix: find_proxy_address(&config.options)
+                .map_or_else(String::new, |address| format!("with proxy {address}: ")),
             directory: (config.url.scheme() == "file")
                 .then(|| config.url.to_file_path().ok())
                 .flatten()
@@ -153,7 +158,7 @@ impl ObjectBackend {
         let request = self.cancellation.clone().run_until_cancelled_owned(request);
         self.wait_for_future(timeout, request)?
             .ok_or_else(|| build_error("the request was cancelled"))?
-            .map_err(build_error)
+            .map_err(|error| build_error(format!("{}{error}", self.error_prefix)))
     }
 
     /// Runs `future` on the store's own runtime, so the caller can be any thread.

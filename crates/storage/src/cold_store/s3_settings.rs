@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use object_store::ClientConfigKey;
 use object_store::aws::AmazonS3ConfigKey as Key;
 use url::Url;
 
@@ -31,7 +32,24 @@ const OVERRIDDEN_KEYS: [(Key, &[Key]); 3] = [
     ),
 ];
 
-/// Returns the client's settings. Options win over the names and values of `environment`.
+const PROXY_URL: Key = Key::Client(ClientConfigKey::ProxyUrl);
+const PROXY_EXCLUDES: Key = Key::Client(ClientConfigKey::ProxyExcludes);
+/// The HTTP client follows `http_proxy` and related variables unless it is given a proxy, and
+/// `object_store` has no switch for that. So it gets a proxy from which every host is excluded.
+const NO_PROXY_OPTIONS: [(Key, &str); 2] = [
+    (PROXY_URL, "http://unused.invalid"),
+    (PROXY_EXCLUDES, "*,0.0.0.0/0,::/0"),
+];
+
+/// Returns the host and the port of the configured proxy, without its credentials.
+pub(super) fn find_proxy_address(configured_options: &BTreeMap<String, String>) -> Option<&str> {
+    let is_proxy_url = |name: &str| name.parse().is_ok_and(|key: Key| key == PROXY_URL);
+    let (_, url) = (configured_options.iter()).find(|(name, _)| is_proxy_url(name))?;
+    url.rsplit('@').next()?.rsplit("://").next()
+}
+
+/// Returns the client's settings. Options win over the names and values of `environment`, which
+/// never selects a proxy.
 pub(super) fn resolve_settings(
     url: &Url,
     configured_options: &BTreeMap<String, String>,
@@ -41,9 +59,13 @@ pub(super) fn resolve_settings(
     for (name, value) in configured_options {
         options.insert(name.parse().map_err(build_error)?, value.clone());
     }
+    if !options.contains_key(&PROXY_URL) {
+        options.extend(NO_PROXY_OPTIONS.map(|(key, value)| (key, value.to_owned())));
+    }
     let is_overridden = |key: &Key| {
-        (OVERRIDDEN_KEYS.iter())
-            .any(|(option, keys)| options.contains_key(option) && keys.contains(key))
+        *key == PROXY_EXCLUDES
+            || (OVERRIDDEN_KEYS.iter())
+                .any(|(option, keys)| options.contains_key(option) && keys.contains(key))
     };
     let mut settings: HashMap<_, _> = environment
         .filter(|(name, _)| name.starts_with("AWS_"))
@@ -104,12 +126,15 @@ mod tests {
             ("AWS_ENDPOINT_URL", "other"),
             ("AWS_SESSION_TOKEN", "other"),
             ("AWS_REGION", "region"),
+            ("AWS_PROXY_URL", "other"),
         ];
         let expected = [
             (Key::Endpoint, "configured"),
             (Key::AccessKeyId, "id"),
             (Key::SecretAccessKey, "secret"),
             (Key::Region, "region"),
+            NO_PROXY_OPTIONS[0],
+            NO_PROXY_OPTIONS[1],
         ];
         assert_eq!(
             resolve_pairs("s3://bucket", &options, &environment).unwrap(),

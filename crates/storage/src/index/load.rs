@@ -120,10 +120,7 @@ impl DiskIndex {
                 break;
             }
         }
-        // Readiness waits for the recheck, which runs as fast as the merges take its tables.
-        let manifest = self.get_manifest();
-        Ok(manifest.has_live_gap()
-            || (manifest.is_rechecking_recent_history() && !self.is_overdue()))
+        Ok(self.get_manifest().has_live_gap())
     }
 
     /// Returns each gap, its missing slots and whether it is live: live ones first, newest first.

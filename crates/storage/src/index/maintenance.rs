@@ -89,7 +89,6 @@ impl Maintenance<'_> {
         let previous = self.index.get_manifest();
         let mut manifest = Manifest::clone(&previous);
         let result = change(&mut manifest);
-        manifest.add_recheck_gaps();
         manifest.sequence += 1;
         let unused_bytes = assign_filters(
             &mut manifest,

@@ -11,19 +11,19 @@ use super::entry::HashKey;
 use super::gap::Gap;
 use super::history::History;
 use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
-use super::recheck::Recheck;
 use super::table::{Descriptor, Table};
 use super::table_writer::NewTable;
 use super::trailer::{decode_with_trailer, encode_with_trailer};
 use super::tree::Tree;
+use super::upgrade::{VERSION_1_PREFIX, has_unchecked_history};
 use crate::Result;
 use crate::file_system::{Directory, OpenMode};
 
 const COPY_NAMES: [&str; 2] = ["v2-0.manifest", "v2-1.manifest"];
 
 /// Every update through `tip` is in `tree`, in a file of `history` that is not marked as lost, or in
-/// one of `gaps`, unless an earlier and a later update of the same transfer are, or `recheck` covers
-/// it. `tests/index/coverage.rs` checks that.
+/// one of `gaps`, unless an earlier and a later update of the same transfer are.
+/// `tests/index/coverage.rs` checks that.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest<T = Table> {
     pub network_id: Hash,
@@ -34,9 +34,9 @@ pub(super) struct Manifest<T = Table> {
     pub tree: Tree<T>,
     pub history: History,
     pub gaps: Vec<Gap>,
-    /// It is stored in the trailer.
+    /// An earlier release wrote it, and may have broken that invariant. Such a manifest is never saved.
     #[borsh(skip)]
-    pub recheck: Option<Recheck>,
+    pub is_unchecked: bool,
 }
 
 impl<T: AsRef<Descriptor>> Manifest<T> {
@@ -51,7 +51,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             tree: Tree::default(),
             history: History::default(),
             gaps: Vec::new(),
-            recheck: None,
+            is_unchecked: false,
         }
     }
 
@@ -81,7 +81,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             tree: self.tree.convert_tables(convert)?,
             history: self.history.clone(),
             gaps: self.gaps.clone(),
-            recheck: self.recheck,
+            is_unchecked: false,
         })
     }
 }
@@ -114,11 +114,12 @@ impl ManifestFiles {
             .map(|copy| (copy.as_ref()).map(|copy| (copy.version, copy.body.sequence)));
         let weaker_index = usize::from(ranks[1] < ranks[0]);
         let manifest = (copies[1 - weaker_index].take()).map(|copy| Manifest {
-            recheck: Recheck::from_stored_manifest(&copy),
+            is_unchecked: has_unchecked_history(&copy, !copy.body.history.lost_ids.is_empty()),
             ..copy.body
         });
         let mut retired_names = directory.list_files()?;
-        retired_names.retain(|name| name.ends_with(TABLE_SUFFIX));
+        retired_names
+            .retain(|name| name.ends_with(TABLE_SUFFIX) || name.starts_with(VERSION_1_PREFIX));
         for table in manifest
             .iter()
             .flat_map(|manifest| manifest.tree.iter_tables())
@@ -139,6 +140,13 @@ impl ManifestFiles {
         (self.retired_names).push(format_file_name(descriptor.layout.id, TABLE_SUFFIX));
     }
 
+    /// Removes the local history files after the next save, which must not list them.
+    pub fn retire_history_files(&mut self) -> Result<()> {
+        let names = self.directory.list_files()?.into_iter();
+        (self.retired_names).extend(names.filter(|name| name.ends_with(HISTORY_SUFFIX)));
+        Ok(())
+    }
+
     /// Makes `manifest` durable. Then renames the retired files that it lists as history, and removes
     /// the others. Returns the bytes written.
     pub fn save_manifest(&mut self, manifest: &Manifest) -> Result<u64> {
@@ -146,7 +154,7 @@ impl ManifestFiles {
         if self.saved_sequence != Some(manifest.sequence) {
             let Ok(stored) =
                 manifest.convert_tables(|table| Ok::<_, Infallible>(table.descriptor.clone()));
-            let bytes = encode_with_trailer(&stored, &stored.recheck);
+            let bytes = encode_with_trailer(&stored, &None::<()>);
             for _ in COPY_NAMES {
                 let file = self
                     .directory

@@ -20,7 +20,7 @@ pub(super) const RANGE_ENTRY_COUNT: u64 = 2048;
 const MAX_DROP_RATIO: u64 = 32;
 
 /// A sequential reader of one input.
-pub(super) struct Cursor {
+struct Cursor {
     table: Table,
     cutoff_ms: u64,
     next_page_number: u64,

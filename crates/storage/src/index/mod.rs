@@ -17,20 +17,18 @@ mod lookup;
 mod maintenance;
 mod manifest;
 mod merge;
-mod migration_check;
 mod options;
 mod page_writer;
 mod paged_file;
 mod policy;
 mod prefill;
-mod recheck;
 mod statistics;
 mod table;
 mod table_writer;
 mod tip;
 mod trailer;
 mod tree;
-mod version_1;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -46,13 +44,11 @@ use load::PartialLoad;
 use lookup::LookupCache;
 use maintenance::MaintenanceState;
 use manifest::{Manifest, ManifestFiles};
-use migration_check::MigrationCheck;
 pub use options::{IndexConfig, IndexOptions};
 use parking_lot::{FairMutex, Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
 pub use tip::IndexTip;
-pub(crate) use version_1::has_version_1_database;
 
 use crate::file_system::Directory;
 use crate::{ColdStore, Result, StorageError};
@@ -65,8 +61,6 @@ struct State {
     /// The slots after those.
     active: Memtable,
     cache: LookupCache,
-    /// Migrated slots that may lack entries, since they are not compared with their blocks yet.
-    uncompared_slot_count: u64,
     /// The slots that each gap of `DiskIndex::loads` still lacks.
     load_progress: Vec<(gap::Gap, Interval)>,
     damaged_object: Option<HistoryItem>,
@@ -82,8 +76,7 @@ impl State {
     }
 
     fn freeze_full_memtable(&mut self, context: &Context) {
-        let is_due = self.active.exceeds_limit(1) || self.manifest.is_recheck_due(&self.active.tip);
-        if self.frozen.is_none() && is_due {
+        if self.frozen.is_none() && self.active.exceeds_limit(1) {
             let empty = Memtable::new(context, self.active.tip);
             self.frozen = Some(Arc::new(std::mem::replace(&mut self.active, empty)));
         }
@@ -113,7 +106,6 @@ impl State {
 /// The applied transfers of one chain. [`crate::Ledger`] owns one. Locks are taken in field order.
 pub struct DiskIndex {
     context: Arc<Context>,
-    migration_check: Mutex<MigrationCheck>,
     /// Held by a prefetch or an execution while it reads, so that they never read one key twice.
     read_lock: FairMutex<()>,
     uploads: Mutex<UploadState>,
@@ -124,8 +116,8 @@ pub struct DiskIndex {
 }
 
 impl DiskIndex {
-    /// Opens the index in the existing `directory`, and migrates one of version 1. Without a valid
-    /// manifest it is empty, at `genesis_tip`. A missing table becomes a gap.
+    /// Opens the index in the existing `directory`. Without a valid manifest, or with unchecked
+    /// history of an earlier release, it is empty, at `genesis_tip`. A missing table becomes a gap.
     pub fn open(
         directory: Directory,
         genesis_tip: IndexTip,
@@ -133,6 +125,7 @@ impl DiskIndex {
         cold_store: Option<ColdStore>,
     ) -> Result<Self> {
         let (files, stored) = ManifestFiles::open(&directory)?;
+        let is_unchecked = stored.as_ref().is_some_and(|stored| stored.is_unchecked);
         let stored = stored
             .and_then(|stored| stored.bind_to_network(genesis_tip))
             .unwrap_or_else(|| {
@@ -152,7 +145,6 @@ impl DiskIndex {
         let manifest =
             stored.convert_tables(|descriptor| Table::open(&context, descriptor.clone(), None))?;
         let index = Self {
-            migration_check: Mutex::default(),
             read_lock: FairMutex::default(),
             uploads: Mutex::default(),
             loads: Mutex::default(),
@@ -165,7 +157,6 @@ impl DiskIndex {
                 cache: LookupCache::default(),
                 load_progress: Vec::new(),
                 damaged_object: None,
-                uncompared_slot_count: 0,
             }),
             context,
         };
@@ -174,7 +165,9 @@ impl DiskIndex {
         maintenance.change_manifest(|_| ());
         maintenance.discard_lost_tables();
         drop(maintenance);
-        index.migrate_version_1()?;
+        if is_unchecked {
+            index.discard_unchecked_slots(genesis_tip)?;
+        }
         Ok(index)
     }
 
@@ -223,9 +216,36 @@ impl DiskIndex {
 
     /// Returns to `genesis_tip`, without the entries of any slot. It must precede all insertions,
     /// lookups and steps.
-    pub fn discard_slots(&self, genesis_tip: IndexTip) {
-        self.lock_maintenance()
-            .discard_tables(|manifest| manifest.discard_slots(genesis_tip));
+    pub fn discard_slots(&self, genesis_tip: IndexTip) -> Result<()> {
+        let mut maintenance = self.lock_maintenance();
+        maintenance.state.files.retire_history_files()?;
+        maintenance.discard_tables(|manifest| manifest.discard_slots(genesis_tip));
+        Ok(())
+    }
+
+    /// Calls [`Self::discard_slots`] if entries that were migrated from version 1 may be incomplete.
+    pub(crate) fn discard_uncompared_slots(
+        &self,
+        genesis_tip: IndexTip,
+        last_version_1_slot: Slot,
+    ) -> Result<()> {
+        let manifest = self.get_manifest();
+        let tables = manifest.tree.iter_tables().map(Table::as_ref);
+        match upgrade::has_uncompared_entries(
+            &self.context.directory,
+            tables,
+            last_version_1_slot.0,
+        )? {
+            true => self.discard_unchecked_slots(genesis_tip),
+            false => Ok(()),
+        }
+    }
+
+    fn discard_unchecked_slots(&self, genesis_tip: IndexTip) -> Result<()> {
+        tracing::warn!(
+            "the transfer index of an earlier release may lack entries; rebuilding it from the blocks"
+        );
+        self.discard_slots(genesis_tip)
     }
 
     fn get_manifest(&self) -> Arc<Manifest> {
@@ -234,7 +254,7 @@ impl DiskIndex {
 
     fn lock_complete_state(&self) -> Result<MutexGuard<'_, State>> {
         Some(self.state.lock())
-            .filter(|state| !state.manifest.has_live_gap() && state.uncompared_slot_count == 0)
+            .filter(|state| !state.manifest.has_live_gap())
             .ok_or(StorageError::IndexUnavailable)
     }
 

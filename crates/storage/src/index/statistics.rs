@@ -33,12 +33,8 @@ pub struct IndexStatistics {
     pub history_entry_count: u64,
     /// Slots in the longest gap that execution waits for.
     pub missing_slot_count: u64,
-    /// Migrated slots whose comparison with the blocks execution waits for.
-    pub uncompared_slot_count: u64,
     /// Slots in the longest gap of history.
     pub missing_history_slot_count: u64,
-    /// The last three windows of the history that an earlier release wrote are not loaded again yet.
-    pub is_rechecking_recent_history: bool,
 }
 
 impl DiskIndex {
@@ -85,9 +81,7 @@ impl DiskIndex {
                 .map(|item| item.descriptor.entry_count)
                 .sum(),
             missing_slot_count: count_missing_slots(true),
-            uncompared_slot_count: self.state.lock().uncompared_slot_count,
             missing_history_slot_count: count_missing_slots(false),
-            is_rechecking_recent_history: manifest.is_rechecking_recent_history(),
         }
     }
 }

@@ -20,7 +20,7 @@ pub enum BackgroundTask {
     /// Makes the appended blocks durable.
     ArchiveSync,
     /// Fills gaps from this validator's own files and cold store, and reads every block after a
-    /// change of the validator set or a migration of the index.
+    /// change of the validator set.
     ArchiveAdopt,
     /// Moves segments and their statement index to the cold store.
     ArchiveEvict,
@@ -105,13 +105,8 @@ impl Shared {
         match task {
             BackgroundTask::ArchiveSync => _ = self.sync_archive()?,
             BackgroundTask::ArchiveAdopt => {
-                // Execution waits for the comparison, so it comes first.
-                let comparison_result = self.check_migrated_index();
-                if matches!(comparison_result, Ok(true)) {
-                    return Ok(true);
-                }
                 archive.adopt_stored_blocks(|slot| self.find_chain_hash(slot))?;
-                return Ok(self.verify_archive()? | comparison_result?);
+                return self.verify_archive();
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {

@@ -42,14 +42,11 @@ pub fn open_index(
 
 impl Shared {
     /// Brings a newly opened index to `state`, the archive's last. What it cannot replay becomes a gap.
-    pub fn align_index(&self, state: &ChainState) {
+    pub fn align_index(&self, state: &ChainState) -> Result<()> {
+        let genesis_tip = get_genesis_tip(&self.genesis);
+        let last_version_1_slot = state.get_configuration().get_last_version_1_slot();
+        (self.index).discard_uncompared_slots(genesis_tip, last_version_1_slot)?;
         let (tip, link) = (IndexTip::from(state), self.index.get_tip().link);
-        // An entry lives for at least one window, and for ever in protocol version 1. The window's
-        // start also covers the blocks that a power loss has removed from the archive.
-        let window_ms = (state.get_configuration().get_parameters()).deduplication_window_ms;
-        let first_ms = (self.genesis.get_parameters().genesis_time_ms)
-            .saturating_add(window_ms.unwrap_or(u64::MAX));
-        (self.index).limit_recheck(first_ms..=link.window_start_ms.max(tip.link.window_start_ms));
         // The index records only its last link, so a shorter archive cannot show that it is no fork's.
         let is_foreign = link.slot > tip.link.slot
             || match self.read_link(link.slot) {
@@ -59,7 +56,7 @@ impl Shared {
             };
         if is_foreign {
             tracing::error!(slot = %link.slot, "discarding a transfer index that is ahead of the archive or of another chain");
-            self.index.discard_slots(get_genesis_tip(&self.genesis));
+            self.index.discard_slots(genesis_tip)?;
         }
         if self.index.can_replay_through(tip.link.slot)
             && let Err(error) = self.replay_key_lists(tip)
@@ -69,16 +66,7 @@ impl Shared {
         if self.index.get_tip().link.slot < tip.link.slot {
             self.index.skip_to(tip);
         }
-    }
-
-    /// Runs [`DiskIndex::run_migration_check_step`], which can wait for the cold store.
-    pub fn check_migrated_index(&self) -> Result<bool> {
-        let count_applied = |slot| self.archive.reader.count_applied_transfers(slot);
-        let result = self.index.run_migration_check_step(self, count_applied);
-        if !matches!(result, Ok(true)) {
-            self.index.allow_uncompared_lookups();
-        }
-        result
+        Ok(())
     }
 
     /// Flushes in the calling thread if the background flush has fallen behind.
@@ -132,8 +120,7 @@ impl KeyListSource for Shared {
     }
 }
 
-/// Lookups fail with `IndexUnavailable` while [`Self::list_missing_ranges`] is not empty, or
-/// [`IndexStatistics::uncompared_slot_count`] is not 0.
+/// Lookups fail with `IndexUnavailable` while [`Self::list_missing_ranges`] is not empty.
 impl LedgerReader {
     /// Returns the latest entry of each of `keys`. It may omit one whose retention has ended. The
     /// slot of an entry is readable. The reads run in parallel, and execution reuses their results.

@@ -30,7 +30,6 @@ pub use stager::BatchStager;
 use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
-use crate::index::has_version_1_database;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
 use crate::{ColdStore, DataDirectory, Result, StorageError};
@@ -73,7 +72,6 @@ impl Ledger {
         let root = data_directory.get_root();
         let (archive, state) =
             Archive::open(root, genesis, options.slots_per_segment, cold_store.clone())?;
-        let is_migrating = has_version_1_database(&root.get_subdirectory(INDEX_DIRECTORY))?;
         let (archive, state) = (Arc::new(archive), Arc::new(state));
         let shared = Arc::new(Shared {
             statements: StatementIndex::new(root, archive.clone(), state.clone()),
@@ -93,10 +91,7 @@ impl Ledger {
         shared
             .proofs
             .discard_contradicted_proofs(&shared.get_state());
-        shared.align_index(&shared.get_state());
-        shared.index.require_migration_check(&*shared)?;
-        // From the first unreadable block on, a background task continues and reports the error.
-        while is_migrating && shared.check_migrated_index().unwrap_or(false) {}
+        shared.align_index(&shared.get_state())?;
         Ok(Self {
             shared,
             speculation: None,

@@ -5,8 +5,8 @@ mod damage;
 mod history;
 mod lookups;
 mod model;
-mod recheck;
 mod recovery;
 mod samples;
 #[path = "../storage/tarball.rs"]
 mod tarball;
+mod upgrade;

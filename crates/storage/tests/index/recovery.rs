@@ -121,7 +121,7 @@ fn discarded_index_is_refilled_from_a_shorter_chain() {
         disks.build_index(200);
         let (mut chain, _) = Disks::new(2, false).build_index(slot_count);
         let index = disks.open_index();
-        index.discard_slots(build_tip(0));
+        index.discard_slots(build_tip(0)).unwrap();
         index.skip_to(build_tip(slot_count));
         while index.run_refill_step(&chain).unwrap() {}
         while chain.get_last_slot() < 220 {

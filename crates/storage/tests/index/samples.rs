@@ -1,18 +1,17 @@
 //! The index opens the files of each format version (`docs/storage.md`).
 
 use std::fs;
-use std::ops::RangeInclusive;
 use std::path::Path;
 
 use delmora_storage::{
     ColdStore, DiskFileSystem, DiskIndex, IndexOptions, MemoryFileSystem, OpenMode,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::coverage::{count_uncovered_entries, start_index};
 use crate::model::{Chain, Disks, build_tip, open_index};
 use crate::recovery::load_missing_slots;
 use crate::tarball::{export_sample, extract_sample};
+use crate::upgrade::append_trailer;
 
 const SLOT_COUNT: u64 = 400;
 
@@ -78,13 +77,12 @@ fn check_sample(directory: &Path, version: u32) {
     let cold_store = ColdStore::from_memory(&cold_disk, 0);
     let local = DiskFileSystem::get_directory(&directory.join("index")).unwrap();
     let index = open_index(local, IndexOptions::SMALL, Some(cold_store)).unwrap();
+    if version == 2 {
+        assert_eq!(index.get_flushed_slot().0, 0);
+        start_index(&chain, &index, 0);
+        chain.wait_until_complete(&index);
+    }
     assert!(index.get_flushed_slot().0 > SLOT_COUNT - 10);
-    assert_eq!(
-        index.get_statistics().is_rechecking_recent_history,
-        version == 2
-    );
-    // A recheck would hide unreadable history.
-    index.limit_recheck(RangeInclusive::new(1, 0));
     chain.first_stored_slot = 200;
     chain.catch_up(&index).unwrap();
     chain.check_complete(&index);
@@ -134,22 +132,9 @@ fn version_5_sample_opens_and_grows() {
     check_sample(directory.path(), 5);
 }
 
-fn append_version_4_trailer(disk: &MemoryFileSystem, name: &str) {
-    let file = disk.get_root().open_file(name, OpenMode::Write).unwrap();
-    let mut bytes = file.read_all().unwrap().to_vec();
-    let skip_value = |offset: usize| {
-        offset + 12 + u32::from_be_bytes(bytes[offset + 8..][..4].try_into().unwrap()) as usize
-    };
-    let end_offset = skip_value(skip_value(0));
-    bytes.truncate(end_offset);
-    bytes.extend(xxh3_64_with_seed(&[4], xxh3_64(&bytes)).to_be_bytes());
-    bytes.extend([0, 0, 0, 1, 4]);
-    file.write_at(0, &bytes).unwrap();
-}
-
 /// Release 0.3.1 restored this index from a backup, and adopted its own tables as lost.
 #[test]
-fn version_3_index_and_summary_with_lost_files_confirm_no_absence_until_the_recheck() {
+fn version_3_index_and_summary_with_lost_files_confirm_no_absence_until_the_rebuild() {
     let (directory, mut chain) = (tempfile::tempdir().unwrap(), build_chain());
     extract_sample("index-hole-v3", directory.path());
     let load_disks = || Disks {
@@ -157,9 +142,9 @@ fn version_3_index_and_summary_with_lost_files_confirm_no_absence_until_the_rech
         cold: Some(load_files(&directory.path().join("cold"))),
         options: IndexOptions::SMALL,
     };
-    // Without the recheck, the sample gives wrong answers.
+    // Without the rebuild, the sample gives wrong answers.
     let control_disks = load_disks();
-    append_version_4_trailer(&control_disks.local, "v2-0.manifest");
+    append_trailer(&control_disks.local, "v2-0.manifest", 2, &[4]);
     assert!(count_uncovered_entries(&chain, &control_disks.open_index()) > 0);
 
     for has_empty_disk in [false, true] {
@@ -168,7 +153,6 @@ fn version_3_index_and_summary_with_lost_files_confirm_no_absence_until_the_rech
             disks.local = MemoryFileSystem::new(2);
         }
         let index = disks.open_index();
-        index.limit_recheck(0..=build_tip(SLOT_COUNT).link.window_start_ms);
         start_index(&chain, &index, 20);
         chain.first_stored_slot = 300;
         for _ in 0..10 {
@@ -179,7 +163,7 @@ fn version_3_index_and_summary_with_lost_files_confirm_no_absence_until_the_rech
         chain.first_stored_slot = 1;
         chain.wait_until_complete(&index);
         drop(index);
-        // The next start needs no recheck.
+        // The next start needs no rebuild.
         let index = disks.open_index();
         start_index(&chain, &index, u64::MAX);
         chain.check_complete(&index);

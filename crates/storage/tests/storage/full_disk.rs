@@ -11,6 +11,11 @@ const CHILD_VARIABLE: &str = "DELMORA_TEST_IS_CHILD";
 
 /// Runs the current test's `body` in a child process, because the limit applies to all threads.
 pub fn run_in_child_process(body: impl FnOnce()) {
+    run_with_environment(&[], body)
+}
+
+/// Runs the current test's `body` in a child process that has the additional `variables`.
+pub fn run_with_environment(variables: &[(&str, &str)], body: impl FnOnce()) {
     if env::var_os(CHILD_VARIABLE).is_some() {
         return body();
     }
@@ -19,6 +24,7 @@ pub fn run_in_child_process(body: impl FnOnce()) {
         .arg(env::current_exe().unwrap())
         .arg(std::thread::current().name().unwrap())
         .env(CHILD_VARIABLE, "1")
+        .envs(variables.iter().copied())
         .output()
         .unwrap();
     let stdout = String::from_utf8_lossy(&output.stdout);

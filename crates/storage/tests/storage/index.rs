@@ -1,20 +1,13 @@
 //! The transfer index within the ledger. `tests/index` has the tests of the index alone.
 
-use std::fs;
-use std::time::Duration;
-
 use delmora_storage::{
-    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, LedgerOptions,
-    MemoryFileSystem, StorageError,
+    BackgroundTask, HistoryAnswer, HistoryQuery, Ledger, MemoryFileSystem, StorageError,
 };
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::fixture::{Fixture, flip_byte, wait_until};
-use crate::full_disk::{limit_file_size, run_in_child_process};
-use crate::samples::{load_sample, open_sample};
 use crate::simulated::{CHAIN, Machine, ModelChain, OTHER_CHAIN, read_file, run_tasks, write_file};
 
 /// Replaces the index of `target` by that of `source`.
@@ -115,179 +108,6 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
             "{offset_ms}"
         );
     }
-}
-
-#[track_caller]
-fn assert_index_unavailable(fixture: &Fixture, ledger: &Ledger) {
-    let result = fixture.is_index_correct(&ledger.get_reader());
-    assert!(
-        matches!(result, Err(StorageError::IndexUnavailable)),
-        "{result:?}"
-    );
-}
-
-/// Without the cold store, the entries of the first slots can only come from the old index.
-fn check_migration_without_replay(fixture: &Fixture) {
-    for is_migrating in [true, false] {
-        let ledger = fixture.open_manual_ledger();
-        assert_eq!(ledger.get_reader().list_missing_ranges(), []);
-        if !is_migrating {
-            // The comparison's first step finds the blocks unreadable, which permits lookups.
-            assert_index_unavailable(fixture, &ledger);
-            assert!(!ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap());
-        }
-        assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
-        assert!(!fixture.get_data_path().join("index/v1.sqlite").exists());
-    }
-}
-
-#[test]
-fn interrupted_migration_starts_again_and_reads_no_old_block() {
-    run_in_child_process(|| {
-        let (fixture, _) = load_sample("ledger-v1", None);
-        let (index_path, database) = (fixture.get_data_path().join("index"), "v1.sqlite");
-        let original = fs::read(index_path.join(database)).unwrap();
-        let directory =
-            crate::chain::open_data_directory(&fixture.get_data_path(), &fixture.genesis);
-        let open_index =
-            || delmora_storage::open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None);
-        // It creates the shared-memory file, which exceeds the limits.
-        let connection = rusqlite::Connection::open(index_path.join(database)).unwrap();
-        connection
-            .query_row("SELECT 1 FROM state", [], |_| Ok(()))
-            .unwrap();
-        // The first attempt fails at its first table, and the others after several saved merges.
-        for limit_bytes in [8_192, 12_288, 12_288] {
-            let error = limit_file_size(limit_bytes, open_index).err().unwrap();
-            assert!(error.to_string().contains(".table"), "{error}");
-        }
-        drop(connection);
-        drop(directory);
-        check_migration_without_replay(&fixture);
-        // A power loss can undo the removal of any old file.
-        fs::write(index_path.join(database), original).unwrap();
-        check_migration_without_replay(&fixture);
-    });
-}
-
-#[test]
-fn damaged_index_of_version_1_is_restored_from_the_blocks() {
-    for (name, offset) in [("index/v1.pages", 60), ("index/v1.sqlite", 0)] {
-        let (fixture, config) = load_sample("ledger-v1", None);
-        flip_byte(&fixture.get_data_path().join(name), offset);
-        let ledger = fixture.open_ledger(Some(config));
-        wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
-        fixture.check_reader(&ledger.get_reader());
-    }
-}
-
-/// Returns page 2 of the sample, which belongs to partition 4, to its state before one insertion.
-fn remove_entry_of_version_1(fixture: &Fixture) {
-    let (header_bytes, entry_bytes) = (41, 40);
-    let database =
-        rusqlite::Connection::open(fixture.get_data_path().join("index/v1.sqlite")).unwrap();
-    let query = "SELECT content FROM pages WHERE rowid = 2";
-    let mut page: Vec<u8> = database.query_row(query, [], |row| row.get(0)).unwrap();
-    page.drain(header_bytes..header_bytes + entry_bytes);
-    page[header_bytes - 1] -= 1;
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&page[8..], 4);
-    page[..8].copy_from_slice(&checksum.to_be_bytes());
-    let statement = "UPDATE pages SET content = ?1 WHERE rowid = 2";
-    database.execute(statement, [page]).unwrap();
-}
-
-#[test]
-fn index_of_version_1_is_migrated_unless_it_has_a_stale_page() {
-    for is_stale in [false, true] {
-        let (fixture, config) = load_sample("ledger-v1", None);
-        if is_stale {
-            remove_entry_of_version_1(&fixture);
-        }
-        let options = LedgerOptions {
-            sync_interval: Duration::from_secs(86_400),
-            cold_store: Some(config),
-            ..LedgerOptions::default()
-        };
-        let ledger = fixture.try_open(options).unwrap();
-        let reader = ledger.get_reader();
-        assert_eq!(reader.list_missing_ranges().len(), usize::from(is_stale));
-        while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
-        fixture.check_reader(&reader);
-        // No block of the cold store is replayed.
-        let block_updates = fixture.blocks[256..]
-            .iter()
-            .flat_map(|block| &block.outcomes);
-        let applied_count = block_updates
-            .filter(|outcome| **outcome == Outcome::Applied)
-            .count();
-        assert!(reader.get_index_statistics().insertion_count <= applied_count as u64);
-    }
-}
-
-#[test]
-fn stale_page_that_a_migration_missed_is_found_in_the_background() {
-    for is_migrated_by_earlier_release in [false, true] {
-        let (fixture, config) = load_sample("ledger-v1", None);
-        remove_entry_of_version_1(&fixture);
-        if is_migrated_by_earlier_release {
-            let (genesis, options) = (&fixture.genesis, IndexOptions::SMALL);
-            let directory = crate::chain::open_data_directory(&fixture.get_data_path(), genesis);
-            delmora_storage::open_index(&directory, genesis, options, None).unwrap();
-        }
-        let (cold_path, moved_path) = (
-            fixture.get_cold_path(),
-            fixture.directory.path().join("moved"),
-        );
-        fs::rename(&cold_path, &moved_path).unwrap();
-        let ledger = open_sample(&fixture, &config).unwrap();
-        let reader = ledger.get_reader();
-        ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap_err();
-        let transfers = (fixture.blocks.iter()).flat_map(|block| block.block.iter_transfers());
-        let keys = Vec::from_iter(transfers.map(|transfer| transfer.get_key()));
-        reader.prefetch_keys(&keys).unwrap();
-
-        fs::rename(&moved_path, &cold_path).unwrap();
-        while ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap() {}
-        while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
-        fixture.check_reader(&reader);
-
-        // A second comparison counts each entry that the refill has repeated once. After a restart
-        // it continues behind the first 256 slots, which are the cold ones.
-        drop((ledger, reader));
-        fs::remove_file(fixture.get_data_path().join("index/v2-migration.progress")).unwrap();
-        let ledger = open_sample(&fixture, &config).unwrap();
-        ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap();
-        drop(ledger);
-        fs::rename(&cold_path, &moved_path).unwrap();
-        let ledger = open_sample(&fixture, &config).unwrap();
-        while ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap() {}
-        assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
-    }
-}
-
-#[test]
-fn migrated_index_answers_nothing_while_its_comparison_runs() {
-    let (fixture, config) = load_sample("ledger-v1", None);
-    remove_entry_of_version_1(&fixture);
-    let directory = crate::chain::open_data_directory(&fixture.get_data_path(), &fixture.genesis);
-    delmora_storage::open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None).unwrap();
-    drop(directory);
-    let ledger = open_sample(&fixture, &config).unwrap();
-    let reader = ledger.get_reader();
-    assert_index_unavailable(&fixture, &ledger);
-    while ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap() {}
-    while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
-    fixture.check_reader(&reader);
-}
-
-/// An open bug: `journal/bugs/kb26-stale-index.md`.
-#[test]
-#[should_panic = "the index lacks an entry"]
-fn stale_page_of_version_1_is_found_without_the_cold_store() {
-    let (fixture, _) = load_sample("ledger-v1", None);
-    remove_entry_of_version_1(&fixture);
-    let result = fixture.is_index_correct(&fixture.open_manual_ledger().get_reader());
-    assert!(!matches!(result, Ok(false)), "the index lacks an entry");
 }
 
 /// A copy of a running validator has each file from another moment.

@@ -50,7 +50,7 @@ fn push_sample_block(fixture: &mut Fixture) {
 
 /// Unpacks the sample `name`, whose genesis has `deduplication_window_ms`, and builds its model.
 pub fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture, ColdStoreConfig) {
-    let protocol_version = name.strip_prefix("ledger-v").unwrap().parse().unwrap();
+    let protocol_version = name.strip_prefix("ledger-v").unwrap()[..1].parse().unwrap();
     let genesis = deal_genesis(deduplication_window_ms).with_protocol_version(protocol_version);
     let mut fixture = Fixture::from_genesis(genesis.unwrap());
     let config = build_directory_config(&fixture, 0);
@@ -95,7 +95,7 @@ fn check_statement_index(fixture: &Fixture, reader: &LedgerReader) {
     }
 }
 
-fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
+fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig, is_index_rebuilt: bool) {
     let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
     assert_eq!(
         archive.read_first_local_slot().unwrap()..=archive.read_last_slot().unwrap(),
@@ -105,7 +105,11 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
 
     let mut ledger = open_sample(fixture, &config).unwrap();
     // A replay from slot 1 would hide an unreadable index. It would leave no table.
-    assert!(ledger.get_reader().get_index_statistics().table_count > 0);
+    assert_eq!(
+        ledger.get_reader().get_index_statistics().table_count == 0,
+        is_index_rebuilt
+    );
+    while is_index_rebuilt && ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
     fixture.check_reader(&ledger.get_reader());
     if fixture.genesis.get_protocol_version() >= 2 {
         check_statement_index(fixture, &ledger.get_reader());
@@ -178,28 +182,24 @@ fn lost_version_1_segment_stops_the_migration_but_later_hides_no_older_one() {
 
 #[test]
 fn version_3_sample_opens_and_grows() {
-    let (mut fixture, config) = load_sample("ledger-v3", Some(WINDOW_MS));
-    check_sample(&mut fixture, config);
+    for name in ["ledger-v3", "ledger-v3-release-0.4.0"] {
+        let (mut fixture, config) = load_sample(name, Some(WINDOW_MS));
+        check_sample(&mut fixture, config, false);
+    }
 }
 
 #[test]
 fn version_2_sample_opens_and_grows() {
     let (mut fixture, config) = load_sample("ledger-v2", Some(WINDOW_MS));
-    check_sample(&mut fixture, config);
+    check_sample(&mut fixture, config, true);
 }
 
 #[test]
 fn version_1_sample_opens_and_grows() {
-    let (mut fixture, config) = load_sample("ledger-v1", None);
-    let database_path = fixture.get_data_path().join("index/v1.sqlite");
-    let database = rusqlite::Connection::open(database_path).unwrap();
-    let has_both_kinds_of_pages = "SELECT 1 FROM ranges, appended_ranges";
-    assert_eq!(
-        database.query_row(has_both_kinds_of_pages, [], |row| row.get(0)),
-        Ok(1)
-    );
-    drop(database);
-    check_sample(&mut fixture, config);
+    for (name, is_index_rebuilt) in [("ledger-v1", true), ("ledger-v1-release-0.4.0", false)] {
+        let (mut fixture, config) = load_sample(name, None);
+        check_sample(&mut fixture, config, is_index_rebuilt);
+    }
 }
 
 #[test]
@@ -237,5 +237,5 @@ fn check_new_sample(protocol_version: u32) {
         &format!("ledger-v{protocol_version}"),
         fixture.directory.path(),
     );
-    check_sample(&mut fixture, config);
+    check_sample(&mut fixture, config, false);
 }

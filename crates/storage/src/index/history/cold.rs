@@ -89,7 +89,6 @@ fn get_complete_below_ms(manifest: &Manifest) -> u64 {
         .iter_tables()
         .map(|table| table.descriptor.retention.get_bounds());
     (live.chain(manifest.gaps.iter().map(|gap| gap.retention)))
-        .chain(manifest.get_unchecked_retention())
         .fold(manifest.tip.next_start_ms, |lowest_ms, retention| {
             lowest_ms.min(retention.first)
         })

@@ -63,8 +63,6 @@ impl Search {
                 .retention
                 .and_then(|searched| required.split_at(searched.first)[0]);
             self.has_met_lost_file
-                || (manifest.get_unchecked_retention())
-                    .is_some_and(|times| times.overlaps(required))
                 || unsearched.is_some_and(|unsearched| manifest.history.overlaps(unsearched))
                 || (manifest.gaps.iter()).any(|gap| {
                     gap.positions.contains(hash.get_position()) && gap.retention.overlaps(required)
