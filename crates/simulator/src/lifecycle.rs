@@ -112,10 +112,7 @@ impl Simulation {
                     transfers.retain(|item| {
                         !self.chain.is_applied_through(item.as_ref().get_key(), tip)
                     });
-                    let logged = transfers
-                        .into_iter()
-                        .map(|item| (entry.retain_through, item));
-                    restorer.restore_transfers(logged.collect());
+                    restorer.restore_transfers(transfers);
                 }
                 record => restorer.replay_record(record),
             }

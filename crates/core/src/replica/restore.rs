@@ -89,7 +89,7 @@ impl Restorer {
         replica.apply_membership();
     }
 
-    /// Takes the transfers of the next [`Record::Submitted`] entries, each with its `retain_through`.
+    /// Takes the transfers of the next [`Record::Submitted`] entries.
     pub fn restore_transfers(&mut self, transfers: Vec<Transfer>) {
         (self.submitted).add_transfers(&self.replica.context, transfers);
     }

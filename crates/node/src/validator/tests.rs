@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use delmora_api::HealthReporter;
+use delmora_api::Submitter;
 use delmora_types::Parameters;
 use delmora_types::clock::get_unix_time;
 use delmora_types::dealer::deal_network;
@@ -26,7 +26,7 @@ fn assert_lock_blocks_both_threads(state: &Arc<SharedState>) {
         let _order = state.submission_order.lock();
         let published_slot = state.get_finalized_slot();
         scope.spawn(|| {
-            backend.submit(
+            backend.submit_transfers(
                 Vec::new(),
                 chain_state.get_configuration(),
                 oneshot::channel().0,
