@@ -89,8 +89,8 @@ impl Restorer {
         replica.apply_membership();
     }
 
-    /// Takes the transfers of the next [`Record::Submitted`] entries, each with its `retain_through`.
-    pub fn restore_transfers(&mut self, transfers: Vec<(Slot, Transfer)>) {
+    /// Takes the transfers of the next [`Record::Submitted`] entries.
+    pub fn restore_transfers(&mut self, transfers: Vec<Transfer>) {
         (self.submitted).add_transfers(&self.replica.context, transfers);
     }
 
