@@ -92,7 +92,7 @@ fn text_after_a_closing_quotation_mark_is_refused() {
         &format!("{header}A,1,5,EUR,\"x\nB,\t1,\t5,EUR,y\"\n"),
         "what looks like another row",
     );
-    let text = format!("{header}\n\"A\"\"é\" ,\"1\",\"12 \",EUR,27\" screen\nB,1,5,EUR,\"\"");
+    let text = format!("{header}\n\"A\"\"e\" ,\"1\",\"12 \",EUR,27\" écran\nB,1,5,EUR,\"\"");
     assert_eq!(parse_amounts(&text), Ok(vec![1200, 500]));
 }
 
