@@ -35,14 +35,20 @@ impl ProofCache {
         entry
     }
 
-    /// Replaces the entry of `slot`, whose signers have left the validator set, with an empty one.
+    /// Replaces the entry of `slot` with an empty one.
     pub fn reset_entry(&self, slot: Slot) -> Arc<ProofEntry> {
         self.0.lock().remove(&slot);
         self.get_entry(slot)
     }
 
+    /// A certificate with more signatures replaces the slot's entry, so later proofs have those.
     pub fn insert_certificate(&self, certificate: ExecutionCertificate) {
-        let entry = self.get_entry(certificate.slot);
+        let (slot, mut entry) = (certificate.slot, self.get_entry(certificate.slot));
+        if (entry.certificate.get())
+            .is_some_and(|known| known.signatures.len() < certificate.signatures.len())
+        {
+            entry = self.reset_entry(slot);
+        }
         // An error means that the slot already has one.
         let _ = entry.certificate.set(certificate);
     }

@@ -1,41 +1,81 @@
-//! Anchors for saved proofs. `f + 1` signatures are void once their validator set has ended, but
-//! the certified header one window later is not.
+//! Anchors for saved proofs. `f + 1` signatures are void once their validator set has ended, but a
+//! quorum's are not: its execution votes, or the certified header one window later.
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::{Client, ProofVerifier};
+use delmora_types::api::EvidenceVerifier;
 use delmora_types::{ChainProof, ExecutionProof, Hash, Slot, SlotProof, print_diagnostic};
 use serde::{Deserialize, Serialize};
 use tokio::signal::ctrl_c;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::carried_proofs::LineEncoder;
 
 /// How long the chain may stand still before a file is left without its anchors.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The waits between requests for a quorum's execution votes, which follow a receipt within a round trip.
+const VOTE_RETRY_DELAYS_MS: [u64; 6] = [0, 25, 75, 200, 500, 1_200];
+
+/// A quorum's proof of one slot's chain hash.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Anchor {
+    Header(ChainProof),
+    Slot(Arc<SlotProof>),
+}
+
+impl Anchor {
+    /// Returns the slot whose chain hash this states.
+    pub fn get_anchored_slot(&self, window: u64) -> Slot {
+        match self {
+            Self::Header(proof) => proof.get_signed_slot().saturating_sub(window),
+            Self::Slot(proof) => proof.header.slot,
+        }
+    }
+
+    fn verify_chain_hash(&self, verifier: &ProofVerifier) -> Result<(Slot, Hash)> {
+        match self {
+            Self::Header(proof) => {
+                ensure!(
+                    proof.get_minority_signatures().is_none(),
+                    "a checkpoint is no anchor"
+                );
+                Ok(verifier.verify_chain_proof(proof)?)
+            }
+            Self::Slot(proof) => {
+                let slot = proof.header.slot;
+                let commitment = (proof
+                    .get_commitment()
+                    .filter(|_| verifier.is_permanent(proof)))
+                .with_context(|| format!("no quorum has signed the outcomes of slot {slot}"))?;
+                verifier.verify_slot_proof(proof)?;
+                Ok((
+                    slot,
+                    commitment.compute_chain_hash(proof.certificate.block_hash),
+                ))
+            }
+        }
+    }
+}
 
 /// The line after the end of a followed export or statement, which is valid before its anchors exist.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AnchorLine {
-    pub anchors: Vec<ChainProof>,
+    pub anchors: Vec<Anchor>,
 }
 
 /// Returns the chain hashes that `anchors` prove.
 pub(crate) fn verify_anchors(
-    anchors: &[ChainProof],
+    anchors: &[Anchor],
     verifier: &ProofVerifier,
 ) -> Result<BTreeSet<(Slot, Hash)>> {
-    let verify_anchor = |anchor: &ChainProof| {
-        ensure!(
-            anchor.get_minority_signatures().is_none(),
-            "anchors: a checkpoint is no anchor"
-        );
-        verifier.verify_chain_proof(anchor).context("anchors")
-    };
+    let verify_anchor = |anchor: &Anchor| anchor.verify_chain_hash(verifier).context("anchors");
     anchors.iter().map(verify_anchor).collect()
 }
 
@@ -48,21 +88,52 @@ fn report_missing_anchor(slot: Slot, cause: &str) {
 /// Fetches anchors, and waits for those that do not exist yet.
 pub(crate) struct AnchorSource<'a> {
     client: &'a Client,
+    verifier: &'a ProofVerifier,
     finalized_slot: Slot,
+    /// Whether a slot had no quorum of votes in time. Later ones then wait for their headers too.
+    has_missed_votes: bool,
     has_failed: bool,
 }
 
 impl<'a> AnchorSource<'a> {
-    pub fn new(client: &'a Client) -> Self {
+    pub fn new(client: &'a Client, verifier: &'a ProofVerifier) -> Self {
         Self {
             client,
+            verifier,
+            has_missed_votes: false,
             finalized_slot: Slot(0),
             has_failed: false,
         }
     }
 
+    /// Returns the first anchor of `slot` to exist, or `None` like [`Self::fetch_header`].
+    pub async fn fetch_anchor(&mut self, slot: Slot) -> Option<Anchor> {
+        if !self.has_missed_votes
+            && let Some(proof) = self.wait_for_quorum_votes(slot).await
+        {
+            return Some(Anchor::Slot(proof));
+        }
+        self.has_missed_votes = true;
+        self.fetch_header(slot).await.map(Anchor::Header)
+    }
+
+    async fn wait_for_quorum_votes(&self, slot: Slot) -> Option<Arc<SlotProof>> {
+        if self.verifier.get_configuration().get_protocol_version() < 4 {
+            return None;
+        }
+        for delay_ms in VOTE_RETRY_DELAYS_MS {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let request = timeout(STALL_TIMEOUT, self.client.fetch_slot_proof(slot));
+            let proof = request.await.ok()?.ok()?;
+            if self.verifier.is_permanent(&proof) {
+                return Some(proof);
+            }
+        }
+        None
+    }
+
     /// Returns `None` from the first failure on, which it reports: the file is valid without anchors.
-    pub async fn fetch_anchor(&mut self, slot: Slot) -> Option<ChainProof> {
+    pub async fn fetch_header(&mut self, slot: Slot) -> Option<ChainProof> {
         if self.has_failed {
             return None;
         }
@@ -79,7 +150,6 @@ impl<'a> AnchorSource<'a> {
         &mut self,
         slots: BTreeSet<Slot>,
         mut encoder: LineEncoder,
-        verifier: &ProofVerifier,
         writer: &mut impl Write,
     ) -> Result<()> {
         writer.flush()?;
@@ -94,7 +164,7 @@ impl<'a> AnchorSource<'a> {
             }
         }
         if !anchors.is_empty() {
-            encoder.append_line(&AnchorLine { anchors }, verifier, &mut buffer)?;
+            encoder.append_line(&AnchorLine { anchors }, self.verifier, &mut buffer)?;
         }
         Ok(writer.write_all(&buffer)?)
     }
@@ -125,10 +195,11 @@ impl<'a> AnchorSource<'a> {
 
     /// Returns `proof` with an anchor in place of its `f + 1` signatures, if it has those.
     pub async fn anchor_slot_proof(&mut self, proof: &SlotProof) -> Option<SlotProof> {
-        let commitment = proof
-            .get_minority_signatures()
-            .and(proof.get_commitment())?;
-        let anchor = self.fetch_anchor(proof.header.slot).await?;
+        let commitment = (proof.get_commitment()).filter(|_| !self.verifier.is_permanent(proof))?;
+        let anchor = match self.fetch_anchor(proof.header.slot).await? {
+            Anchor::Header(anchor) => anchor,
+            Anchor::Slot(permanent) => return Some(Arc::unwrap_or_clone(permanent)),
+        };
         Some(SlotProof {
             execution: ExecutionProof::Chain {
                 commitment: *commitment,

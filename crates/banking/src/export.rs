@@ -218,8 +218,8 @@ pub async fn export_blocks(
         (evidence.steps).splice(..0, omitted_blocks.into_iter().map(|omitted| omitted.step));
         if let (true, ChainProof::Checkpoint(checkpoint)) =
             (range.waits_for_anchors && !range.follow, &evidence.proof)
-            && let Some(anchor) = AnchorSource::new(&client)
-                .fetch_anchor(checkpoint.slot)
+            && let Some(anchor) = AnchorSource::new(&client, &network.verifier)
+                .fetch_header(checkpoint.slot)
                 .await
         {
             let expected = (checkpoint.slot, checkpoint.chain_hash);
@@ -244,8 +244,8 @@ pub async fn export_blocks(
         writer.write_all(&buffer)?;
         if range.waits_for_anchors && range.follow {
             let slots = unanchored_slot.into_iter().collect();
-            AnchorSource::new(&client)
-                .append_anchor_line(slots, encoder, &network.verifier, &mut writer)
+            AnchorSource::new(&client, &network.verifier)
+                .append_anchor_line(slots, encoder, &mut writer)
                 .await?;
         }
     }

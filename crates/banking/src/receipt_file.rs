@@ -34,7 +34,7 @@ pub fn read_receipt_rows(file: impl Read) -> Result<Vec<Row>> {
 /// verifies offline after the validator set has changed. It does not hold the file's lock while it waits.
 pub async fn anchor_receipts(network: &Network, path: &Path, slots: &BTreeSet<Slot>) -> Result<()> {
     let client = network.start_client()?;
-    let (mut source, mut anchors) = (AnchorSource::new(&client), Vec::new());
+    let (mut source, mut anchors) = (AnchorSource::new(&client, &network.verifier), Vec::new());
     for slot in slots {
         anchors.extend(source.fetch_anchor(*slot).await);
     }

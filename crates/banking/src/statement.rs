@@ -172,7 +172,10 @@ pub async fn export_statement(
             return Ok(Coverage::default());
         }
     };
-    let (mut anchors, mut boundaries) = (AnchorSource::new(&client), BoundaryProofs::default());
+    let (mut anchors, mut boundaries) = (
+        AnchorSource::new(&client, &network.verifier),
+        BoundaryProofs::default(),
+    );
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     if format == ExportFormat::Csv {
         buffer.extend(CSV_STATEMENT_OUTPUT.prefix.as_bytes());
@@ -239,10 +242,10 @@ pub async fn export_statement(
     writer.write_all(&buffer)?;
     if range.waits_for_anchors && range.follow {
         let slots = (boundaries.into_proofs())
-            .filter(|proof| proof.get_minority_signatures().is_some())
+            .filter(|proof| !network.verifier.is_permanent(proof))
             .map(|proof| proof.header.slot);
         anchors
-            .append_anchor_line(slots.collect(), encoder, &network.verifier, &mut writer)
+            .append_anchor_line(slots.collect(), encoder, &mut writer)
             .await?;
     }
     writer.flush()?;

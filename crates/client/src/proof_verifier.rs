@@ -198,7 +198,7 @@ impl ProofVerifier {
         for entry in &self.slot_proofs {
             (entry.lock()).take_if(|proof| {
                 history
-                    .check_signers(proof.get_minority_signatures())
+                    .check_signers(history.find_minority_signatures(proof))
                     .is_err()
             });
         }
@@ -302,14 +302,24 @@ impl ProofVerifier {
         self.verify_slot_proof(receipt)
     }
 
+    /// Returns whether a quorum has signed the valid `proof`, so that it outlasts its validator set (G7).
+    pub fn is_permanent(&self, proof: &SlotProof) -> bool {
+        self.history
+            .read()
+            .find_minority_signatures(proof)
+            .is_none()
+    }
+
     /// Leaves `proof` verified. If one of the same results is cached, it replaces `proof`, whose
     /// signatures are then neither checked nor kept. Each validator sends other signatures.
+    /// Only a permanent proof replaces a cached one.
     pub(crate) fn accept_slot_proof(&self, proof: &mut Arc<SlotProof>) -> Result<()> {
         let mut cached = self.lock_cache_entry(proof.header.slot);
         match &*cached {
             Some(cached)
                 if cached.header == proof.header
-                    && cached.get_outcomes_root() == proof.get_outcomes_root() =>
+                    && cached.get_outcomes_root() == proof.get_outcomes_root()
+                    && (self.is_permanent(cached) || !self.is_permanent(proof)) =>
             {
                 *proof = cached.clone();
             }

@@ -14,6 +14,7 @@ pub enum Event {
     CertifiedWithoutBlock,
     ExecutionVotedBeforeDecision,
     ExecutionVotedAfterDecision,
+    ExecutionQuorumAfterReceipt,
     AssertionAttested,
     EnteredBackupView,
     EnteredCoinView,

@@ -2,6 +2,9 @@
 //!
 //! A vote is true whether or not its block is decided, so it needs no WAL record. When the previous
 //! slot is finalized in time it travels with the commit vote, and receipts need no further round.
+//!
+//! From protocol version 4 on, votes are gathered up to a quorum, whose signatures outlast their
+//! validator set (G7). No receipt waits for that: a second certificate follows if the first lacks it.
 
 use std::collections::BTreeMap;
 
@@ -29,10 +32,12 @@ struct SlotState {
     /// A block hash and the chain hash that the ledger computed for it.
     result: Option<(Hash, Hash)>,
     voted: Option<Hash>,
-    /// Each validator's latest vote, until the certificate is published.
+    /// Each validator's latest vote, until the last certificate is published.
     votes: BTreeMap<ValidatorIndex, ExecutionVote>,
     certificate: Option<ExecutionCertificate>,
     is_published: bool,
+    /// Whether no larger certificate is needed.
+    is_complete: bool,
 }
 
 /// The votes of the slots within one window of the finalized slot.
@@ -118,13 +123,14 @@ impl ExecutionVotes {
             ..
         } = vote;
         self.update_slot(context, outbox, slot, |state, _| {
-            if state.has_certificate(block_hash) {
+            if state.count_signers(block_hash) >= get_complete_count(context, slot) {
                 return;
             }
             state.votes.insert(sender, vote);
             let matching = (state.votes.iter())
                 .filter(|(_, vote)| (vote.block_hash, vote.chain_hash) == (block_hash, chain_hash));
-            if matching.clone().count() > context.get_committee(slot).get_max_faults() {
+            let min_count = context.get_committee(slot).get_max_faults();
+            if matching.clone().count() > min_count.max(state.count_signers(block_hash)) {
                 let signatures = matching
                     .map(|(signer, vote)| (*signer, vote.signature))
                     .collect();
@@ -145,7 +151,9 @@ impl ExecutionVotes {
         certificate: ExecutionCertificate,
     ) {
         self.update_slot(context, outbox, certificate.slot, |state, _| {
-            state.certificate = Some(certificate)
+            if certificate.signatures.len() > state.count_signers(certificate.block_hash) {
+                state.certificate = Some(certificate);
+            }
         });
     }
 
@@ -165,7 +173,7 @@ impl ExecutionVotes {
             return;
         }
         let state = self.slots.entry(slot).or_default();
-        if !state.is_published {
+        if !state.is_complete {
             update(state, outbox);
             state.send_due_vote(context, outbox, slot);
             state.publish_certificate(context, outbox, slot);
@@ -173,9 +181,20 @@ impl ExecutionVotes {
     }
 }
 
+/// Returns the number of signers at which the votes of `slot` are no longer gathered.
+fn get_complete_count(context: &Context, slot: Slot) -> usize {
+    let committee = context.get_committee(slot);
+    match committee.get_protocol_version() >= 4 {
+        true => committee.get_quorum(),
+        false => committee.get_max_faults() + 1,
+    }
+}
+
 impl SlotState {
-    fn has_certificate(&self, block_hash: Hash) -> bool {
-        (self.certificate.as_ref()).is_some_and(|certificate| certificate.block_hash == block_hash)
+    fn count_signers(&self, block_hash: Hash) -> usize {
+        (self.certificate.as_ref())
+            .filter(|certificate| certificate.block_hash == block_hash)
+            .map_or(0, |certificate| certificate.signatures.len())
     }
 
     fn send_due_vote(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
@@ -210,13 +229,18 @@ impl SlotState {
 
     fn publish_certificate(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
         let decided = self.candidate.filter(|_| self.is_decided);
-        let Some(certificate) =
-            (self.certificate).take_if(|certificate| Some(certificate.block_hash) == decided)
-        else {
+        let signer_count = decided.map_or(0, |block_hash| self.count_signers(block_hash));
+        self.is_complete = signer_count >= get_complete_count(context, slot);
+        let is_due = self.is_complete || (signer_count > 0 && !self.is_published);
+        let Some(certificate) = self.certificate.as_ref().filter(|_| is_due).cloned() else {
             return;
         };
-        self.is_published = true;
-        self.votes.clear();
+        if std::mem::replace(&mut self.is_published, true) {
+            outbox.count_event(Event::ExecutionQuorumAfterReceipt);
+        }
+        if self.is_complete {
+            (self.certificate, self.votes) = Default::default();
+        }
         if Router::is_collector(context, slot) {
             let message = Message::ExecutionCertificate(certificate.clone());
             outbox.send_message(Router::get_certificate_recipients(context, slot), message);

@@ -10,17 +10,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
 use delmora_types::governance::ConfigurationHistory;
-use delmora_types::{ChainProof, Hash, Receipt, Slot, Transfer};
+use delmora_types::{Hash, Receipt, Slot, Transfer};
 
 use super::line::{NewLine, StoredLine, StoredReceipt, replace_unproved_signature};
 use super::reader::{is_torn_line, iter_receipt_lines};
+use crate::anchors::Anchor;
 use crate::carried_proofs::LineEncoder;
 use crate::output::sync_parent_directory;
 
 /// The receipts that are collected for one line. A killed run loses them, and the next run fetches
 /// them again.
 const MAX_COLLECTED_COUNT: usize = 8192;
-/// An anchor with the signatures of 1,024 validators has under 200 kB.
+/// An anchor with the signatures of 1,024 validators has under 400 kB.
 const MAX_LINE_ANCHOR_COUNT: usize = 64;
 
 /// Appends the receipts that a file lacks. It holds the file's lock, so runs can share a file.
@@ -29,7 +30,8 @@ pub(crate) struct ReceiptAppender {
     path: PathBuf,
     /// Each with its block's hash, since a body is paid again after an override has voided its block.
     stored_body_hashes: HashSet<(Hash, Hash)>,
-    anchored_slots: HashSet<Slot>,
+    /// The slots of the file's earlier receipts that have only `f + 1` signatures and no anchor.
+    stored_unanchored_slots: HashSet<Slot>,
     /// The slots of this run's receipts whose stored proof may have only `f + 1` signatures.
     unanchored_slots: BTreeSet<Slot>,
     verifier: Arc<ProofVerifier>,
@@ -49,7 +51,7 @@ impl ReceiptAppender {
         ensure!(file.metadata()?.is_file(), "it is not a regular file");
         file.lock()?;
         // Concatenated files repeat proofs.
-        let mut proof_slots = HashSet::new();
+        let (mut proof_slots, mut minority_slots) = (HashSet::new(), HashSet::new());
         let (mut anchored_slots, window) = (
             HashSet::new(),
             verifier.get_genesis().get_parameters().window,
@@ -69,15 +71,16 @@ impl ReceiptAppender {
             proof_slots.extend(
                 (stored.configuration_proofs.iter()).map(|proof| proof.amendment.first_slot),
             );
-            anchored_slots.extend(
-                (stored.anchors.iter())
-                    .map(|anchor| anchor.get_signed_slot().saturating_sub(window)),
-            );
+            anchored_slots
+                .extend((stored.anchors.iter()).map(|anchor| anchor.get_anchored_slot(window)));
             for (transfer, receipt) in stored.into_receipts().with_context(describe_error)? {
                 if let StoredReceipt::Effect(receipt) = receipt
                     && !needs_replacement(&receipt, &history)
                 {
                     stored_body_hashes.insert(compute_receipt_key(&transfer, &receipt));
+                    if !verifier.is_permanent(&receipt) {
+                        minority_slots.insert(receipt.header.slot);
+                    }
                 }
             }
             is_terminated = line.ends_with(b"\n");
@@ -92,7 +95,7 @@ impl ReceiptAppender {
             file,
             path: path.to_owned(),
             stored_body_hashes,
-            anchored_slots,
+            stored_unanchored_slots: &minority_slots - &anchored_slots,
             unanchored_slots: BTreeSet::new(),
             verifier,
             encoder: LineEncoder {
@@ -106,8 +109,8 @@ impl ReceiptAppender {
     pub fn append_receipt(&mut self, transfer: Transfer, receipt: Receipt) -> Result<()> {
         let is_stored = !(self.stored_body_hashes).insert(compute_receipt_key(&transfer, &receipt));
         let needs_anchor = match is_stored {
-            true => !self.anchored_slots.contains(&receipt.header.slot),
-            false => receipt.get_minority_signatures().is_some(),
+            true => self.stored_unanchored_slots.contains(&receipt.header.slot),
+            false => !self.verifier.is_permanent(&receipt),
         };
         // A slot of protocol version 1 has no commitment that an anchor could confirm.
         if needs_anchor && receipt.get_commitment().is_some() {
@@ -137,7 +140,7 @@ impl ReceiptAppender {
     }
 
     /// Adds verified `anchors`.
-    pub(super) fn append_anchors(&mut self, anchors: &[ChainProof]) -> Result<()> {
+    pub(super) fn append_anchors(&mut self, anchors: &[Anchor]) -> Result<()> {
         for chunk in anchors.chunks(MAX_LINE_ANCHOR_COUNT) {
             (self.write_line(&NewLine::from_anchors(chunk.to_vec())))
                 .with_context(|| self.describe_write_error())?;

@@ -6,12 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    ChainProof, CommitCertificate, ExecutionProof, ExpandedReceipt, Header, InclusionProof,
-    OutcomeProof, Receipt, Sibling, Signature, SlotProof, Transfer, decode_receipts,
-    encode_receipts,
+    CommitCertificate, ExecutionProof, ExpandedReceipt, Header, InclusionProof, OutcomeProof,
+    Receipt, Sibling, Signature, SlotProof, Transfer, decode_receipts, encode_receipts,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::anchors::Anchor;
 use crate::json_fields::check_fields;
 
 /// A line with one transfer, whose receipt proves only its inclusion.
@@ -57,13 +57,13 @@ pub(super) enum NewLine {
         transfer_count: usize,
         receipts: String,
         #[serde(skip_serializing_if = "Vec::is_empty")]
-        anchors: Vec<ChainProof>,
+        anchors: Vec<Anchor>,
     },
 }
 
 impl NewLine {
     /// Returns a line without receipts, which readers that do not know `anchors` skip.
-    pub fn from_anchors(anchors: Vec<ChainProof>) -> Self {
+    pub fn from_anchors(anchors: Vec<Anchor>) -> Self {
         Self::Shared {
             version: SHARED_VERSION,
             transfer_count: 0,
@@ -114,9 +114,9 @@ pub(crate) struct StoredLine {
     transfer_count: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipts: Option<String>,
-    /// The certified headers that confirm the `f + 1` signatures of the file's receipts.
+    /// The proofs that confirm the `f + 1` signatures of the file's receipts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub anchors: Vec<ChainProof>,
+    pub anchors: Vec<Anchor>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub configuration_proofs: Vec<ConfigurationProof>,
 }

@@ -63,6 +63,7 @@ impl RecentCertificates {
     }
 
     /// Returns a verified certificate that differs from `message` at most in its signatures.
+    /// An execution certificate must have as many, since a quorum proves more than `f + 1` (G7).
     pub fn find_equivalent(&self, message: &Message) -> Option<&Message> {
         self.messages.iter().find(|known| match (message, known) {
             (Message::Certificate(new), Message::Certificate(known)) => {
@@ -71,6 +72,7 @@ impl RecentCertificates {
             (Message::ExecutionCertificate(new), Message::ExecutionCertificate(known)) => {
                 (new.slot, new.block_hash, new.chain_hash)
                     == (known.slot, known.block_hash, known.chain_hash)
+                    && new.signatures.len() <= known.signatures.len()
             }
             _ => false,
         })

@@ -153,6 +153,18 @@ impl ConfigurationHistory {
         })
     }
 
+    /// Returns the signatures of `proof` that are void once their set has ended (G7), or `None` if a
+    /// quorum has signed its outcomes, so that it verifies for ever.
+    pub fn find_minority_signatures<'a>(&self, proof: &'a SlotProof) -> Option<&'a SignatureSet> {
+        let signed_slot = match &proof.execution {
+            ExecutionProof::Votes { .. } => proof.header.slot,
+            ExecutionProof::Chain { proof, .. } => proof.get_signed_slot(),
+            ExecutionProof::Attestation { signatures, .. } => return Some(signatures),
+        };
+        let quorum = self.get_signers(signed_slot).0.get_quorum();
+        (proof.get_minority_signatures()).filter(|signatures| signatures.len() < quorum)
+    }
+
     /// G7, for a proof whose signatures are valid. `minority_signatures` is `None` if it has a quorum.
     pub fn check_signers(&self, minority_signatures: Option<&SignatureSet>) -> Result<()> {
         self.check_trusted_number()?;
@@ -222,10 +234,7 @@ impl EvidenceVerifier for ConfigurationHistory {
         } else {
             proof.verify_with_signers(|slot| self.get_signers(slot))?;
         }
-        match &proof.execution {
-            ExecutionProof::Chain { proof, .. } => self.check_chain_signers(proof),
-            _ => self.check_signers(proof.get_minority_signatures()),
-        }
+        self.check_signers(self.find_minority_signatures(proof))
     }
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
