@@ -80,6 +80,12 @@ tests:
       - { series: 'delmora_api_client_certificate_expiry_timestamp_seconds{instance="client-certificate-expiring"}', values: 86400x30 }
       - { series: 'delmora_api_tls_reload_failing{instance="healthy"}', values: 0x30 }
       - { series: 'delmora_api_tls_reload_failing{instance="tls-reload-failing"}', values: 1x30 }
+      - { series: 'delmora_api_id_quota_ratio{instance="healthy",member="7"}', values: 0.4x30 }
+      - { series: 'delmora_api_id_quota_remaining_seconds{instance="healthy",member="7"}', values: 9000000x30 }
+      - { series: 'delmora_api_id_quota_ratio{instance="id-quota-half-used",member="7"}', values: 0.6x30 }
+      - { series: 'delmora_api_id_quota_ratio{instance="id-quota-nearly-used",member="7"}', values: 0.95x30 }
+      - { series: 'delmora_api_id_quota_ratio{instance="id-quota-high-rate",member="7"}', values: 0.01x30 }
+      - { series: 'delmora_api_id_quota_remaining_seconds{instance="id-quota-high-rate",member="7"}', values: 2000000x30 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -96,6 +102,10 @@ tests:
           - { labels: '{alertname="DelmoraCatchingUp",instance="catching-up"}', value: 1 }
           - { labels: '{alertname="DelmoraBehind",instance="behind"}', value: 1 }
           - { labels: '{alertname="DelmoraSlowFinality",instance="slow-finality"}', value: 1 }
+          - { labels: '{alertname="DelmoraIdQuotaFilling",instance="id-quota-half-used"}', value: 1 }
+          - { labels: '{alertname="DelmoraIdQuotaFilling",instance="id-quota-high-rate"}', value: 1 }
+          - { labels: '{alertname="DelmoraIdQuotaFilling",instance="id-quota-nearly-used"}', value: 1 }
+          - { labels: '{alertname="DelmoraIdQuotaNearlyUsed",instance="id-quota-nearly-used"}', value: 1 }
           - { labels: '{alertname="DelmoraFrequentFallback",instance="frequent-fallback"}', value: 1 }
           - { labels: '{alertname="DelmoraOverloaded",instance="overloaded"}', value: 1 }
           - { labels: '{alertname="DelmoraClockOffset",instance="clock-offset"}', value: 1 }

@@ -60,7 +60,18 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The p99 from submission to finality is over 1.5 s.
+          summary: The p99 from a transfer's first admission to its answer is over 1.5 s.
+      - alert: DelmoraIdQuotaFilling
+        expr: delmora_api_id_quota_ratio > 0.5 or delmora_api_id_quota_remaining_seconds < 30 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Member {{ $labels.member }} is using up its permanent ids. Move it to dated ids, or raise its quota.
+      - alert: DelmoraIdQuotaNearlyUsed
+        expr: delmora_api_id_quota_ratio > 0.9
+        labels: { severity: critical }
+        annotations:
+          summary: Member {{ $labels.member }} has used 90% of its permanent ids. At 100%, its payments with such ids are refused.
       - alert: DelmoraFrequentFallback
         expr: >-
           rate(delmora_core_events_total{event="certified_in_fast_path"}[5m])
