@@ -92,16 +92,13 @@ impl Chain {
         }
     }
 
-    pub fn append_block(&self, block: Arc<FinalizedBlock>, finalized_at_ms: Option<u64>) {
+    pub fn append_block(&self, block: Arc<FinalizedBlock>, summary: BlockSummary) {
         let slot = block.link.slot;
         assert!(
             slot > self.get_finalized_slot(),
             "blocks must be published in slot order"
         );
-        let summary = (
-            BlockSummary::new(&block, finalized_at_ms),
-            Arc::new(SlotSummary::from(&*block)),
-        );
+        let summary = (summary, Arc::new(SlotSummary::from(&*block)));
         let recent = Arc::new(RecentBlock {
             block: block.clone(),
             encodings: Default::default(),

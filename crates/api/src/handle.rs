@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use delmora_types::api::BlockSummary;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, MemberId, Transfer, Verifier};
 use prometheus_client::registry::Registry;
@@ -40,11 +42,7 @@ impl Api {
         } = backend.into();
         let metrics = Metrics::new();
         let tip = reader.get_chain_state();
-        let pending = Arc::new(PendingTable::new(
-            &limits,
-            &tip,
-            metrics.pending_bytes.clone(),
-        ));
+        let pending = Arc::new(PendingTable::new(&limits, &tip, &metrics));
         let create_admitter =
             |submitter| Admitter::new(pending.clone(), verifier, reader.clone(), submitter);
         let shutdown = CancellationToken::new();
@@ -109,13 +107,24 @@ impl Api {
         self.state.proof_cache.insert_certificate(certificate);
     }
 
-    fn record_finality(&self, block: &FinalizedBlock, now_ms: u64) {
+    /// Returns the summary of `block`. Its latency runs from its slot's start, or from the first
+    /// admission of its oldest transfer, which was `max_wait` ago.
+    fn summarize_block(&self, block: &FinalizedBlock, max_wait: Duration) -> BlockSummary {
+        // A block that is fetched before the validator is ready says nothing about the network's latency.
+        if !self.state.is_ready.load(Ordering::Acquire) {
+            return BlockSummary::new(block, None);
+        }
+        let now_ms = get_unix_time_ms();
         let previous = self.state.chain.get_latest_summary();
         let start_ms = (previous.filter(|previous| previous.slot.next() == block.link.slot))
             .and_then(|previous| previous.next_start_ms)
             .unwrap_or(block.block.get_header().timestamp_ms);
-        (self.state.finality_maximum.lock())
-            .record_latency(now_ms, now_ms.saturating_sub(start_ms));
+        let finality_ms = (now_ms.saturating_sub(start_ms)).max(max_wait.as_millis() as u64);
+        (self.state.finality_maximum.lock()).record_latency(now_ms, finality_ms);
+        BlockSummary {
+            finality_ms: Some(finality_ms),
+            ..BlockSummary::new(block, Some(now_ms))
+        }
     }
 
     /// Makes `block` readable and answers the requests that wait for its transfers.
@@ -123,21 +132,15 @@ impl Api {
     /// Call it in slot order, after the index and the archive hold the block. Only a state sync may
     /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
-        // A block that is fetched before the validator is ready says nothing about the network's latency.
-        let finalized_at_ms = (self.state.is_ready.load(Ordering::Acquire)).then(get_unix_time_ms);
-        if let Some(now_ms) = finalized_at_ms {
-            self.record_finality(&block, now_ms);
-        }
         if block.link.slot != self.state.chain.get_finalized_slot().next() {
             self.state.pending.require_lookups();
         }
-        // In this order, a transfer that has left the pending table has a readable block.
         self.state.skipped_repeats.record_block(&block);
-        self.state
-            .chain
-            .append_block(block.clone(), finalized_at_ms);
         let tip = self.state.reader.get_chain_state();
-        self.state.pending.resolve_block(&block, &tip);
+        self.state.pending.resolve_block(&block, &tip, |max_wait| {
+            let summary = self.summarize_block(&block, max_wait);
+            self.state.chain.append_block(block.clone(), summary);
+        });
         self.state.followers.release_slot(block.link.slot);
     }
 }

@@ -92,7 +92,7 @@ impl Metrics {
         );
         registry.register(
             "finality_seconds",
-            "Time from a submission's arrival until all its pending transfers are final or it stops waiting",
+            "Time from a transfer's first admission until a block decides it or its deadline passes",
             self.finality_seconds.clone(),
         );
         registry.register(
@@ -153,14 +153,5 @@ impl Metrics {
         for run in results.chunk_by(|left, right| left.status == right.status) {
             self.result_counters[run[0].status as usize].inc_by(run.len() as u64);
         }
-    }
-}
-
-/// On drop, records the time since its start, so that a wait counts however it ends.
-pub(crate) struct HistogramTimer<'a>(pub &'a Histogram, pub Instant);
-
-impl Drop for HistogramTimer<'_> {
-    fn drop(&mut self) {
-        self.0.observe(self.1.elapsed().as_secs_f64());
     }
 }

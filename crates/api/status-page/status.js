@@ -63,13 +63,7 @@ async function fetchSummaries(known, { finalized_slot }) {
   const from = Math.max(finalized_slot - MAX_FETCHED_SLOT_COUNT, known.at(-1)?.slot ?? 0) + 1;
   if (from > finalized_slot) return known;
   const text = await fetchText(`v1/block-summaries?from=${from}&to=${finalized_slot}`);
-  const summaries = [...known];
-  for (const line of text.trimEnd().split("\n")) {
-    const [summary, previous] = [JSON.parse(line), summaries.at(-1)];
-    const startMs = previous?.slot === summary.slot - 1 ? previous.next_start_ms : undefined;
-    summaries.push({ ...summary, start_ms: startMs ?? summary.timestamp_ms });
-  }
-  return summaries.slice(-MAX_FETCHED_SLOT_COUNT);
+  return [...known, ...text.trimEnd().split("\n").map((line) => JSON.parse(line))].slice(-MAX_FETCHED_SLOT_COUNT);
 }
 
 function getPath({ view }) {
@@ -78,8 +72,8 @@ function getPath({ view }) {
 }
 
 // Undefined for slots that this process did not finalize recently.
-function getLatencyMs({ finalized_at_ms, start_ms }) {
-  return finalized_at_ms === undefined ? undefined : Math.max(0, finalized_at_ms - start_ms);
+function getLatencyMs({ finality_ms }) {
+  return finality_ms;
 }
 
 function sortLatencies(summaries) {

@@ -17,7 +17,7 @@ use super::extract::{Context, convert_decode_error};
 use crate::error::{ApiError, MAX_REASON_BYTES, truncate_message};
 use crate::format::Format;
 use crate::isolation::memory::Priority;
-use crate::transfers::admission::Candidate;
+use crate::transfers::candidate::Candidate;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a refused body is discarded. An HTTP/1.1 client that is still sending would otherwise

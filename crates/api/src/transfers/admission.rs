@@ -7,18 +7,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::api::{MalformedTransfer, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{
-    ChainState, Header, Transfer, TransferKey, TransferRef, Verifier, find_invalid,
-};
+use delmora_types::{ChainState, Transfer, TransferRef, Verifier, find_invalid};
 use futures_util::{FutureExt, TryFutureExt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::answer::Answer;
-use super::pending::{Decision, PendingTable, PendingTransfer, TransferIdentity};
+use super::candidate::{Admission, Admissions, Candidate};
+use super::pending::{Decision, PendingTable};
+use super::pending_transfer::{PendingTransfer, TransferIdentity};
 use super::quota::Overload;
+use super::validity::check_candidate;
 use crate::backend::{BackendError, ChainReader, Submitter};
 use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::batcher::{Batcher, Ticket};
@@ -34,97 +33,6 @@ const REQUEST_WEIGHT: usize = 8;
 
 /// Transfers that have waited this long for a thread are refused instead of verified.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
-
-/// One element of a submission.
-pub(crate) type Candidate = Result<Transfer, MalformedTransfer>;
-
-/// The state of one element after admission.
-pub(super) enum Admission {
-    Pending(Arc<PendingTransfer>),
-    Overloaded(TransferKey, Overload),
-    /// It was never valid.
-    Malformed(Box<MalformedTransfer>),
-    /// It is not valid now, with the reason, but its key may have taken effect.
-    Refused(TransferKey, Box<str>),
-}
-
-impl Admission {
-    fn new(key: TransferKey, decision: Decision) -> Self {
-        match decision {
-            Decision::Inserted(entry) | Decision::Attached(entry) => Self::Pending(entry),
-            Decision::Refused(cause) => Self::Overloaded(key, cause),
-        }
-    }
-
-    /// Refuses a transfer that the current configuration does not accept.
-    fn refuse_by_configuration(tip: &ChainState, key: TransferKey, reason: String) -> Self {
-        if tip.get_configuration().get_number() > 0 {
-            return Self::Refused(key, reason.into());
-        }
-        Self::Malformed(Box::new(MalformedTransfer {
-            debtor_member: Some(key.debtor_member),
-            id: Some(uuid::Uuid::from_bytes(key.id)),
-            reason,
-        }))
-    }
-
-    pub fn get_unresolved(&self) -> Option<&PendingTransfer> {
-        match self {
-            Self::Pending(entry) if !entry.answer.initialized() => Some(entry),
-            _ => None,
-        }
-    }
-
-    /// Returns the current answer.
-    pub fn into_answer(self) -> Answer {
-        match self {
-            Self::Pending(entry) => {
-                let key = entry.identity.key;
-                let answer = match Arc::try_unwrap(entry) {
-                    Ok(entry) => entry.answer.into_inner(),
-                    Err(shared) => shared.answer.get().cloned(),
-                };
-                answer.map_or_else(
-                    || Answer::new(key, TransferStatus::Pending),
-                    |answer| *answer,
-                )
-            }
-            Self::Overloaded(key, cause) => {
-                Answer::new(key, TransferStatus::Overloaded).with_reason(cause.get_reason())
-            }
-            Self::Refused(key, reason) => Answer::new(key, TransferStatus::Rejected)
-                .with_reason(reason)
-                .into_provisional(),
-            Self::Malformed(malformed) => Answer::from(TransferResult {
-                debtor_member: malformed.debtor_member,
-                id: malformed.id,
-                status: TransferStatus::Rejected,
-                slot: None,
-                reason: Some(malformed.reason),
-                receipt: None,
-                transfer: None,
-                repeat_receipt: None,
-                absence: None,
-                is_whole_id: false,
-            }),
-        }
-    }
-}
-
-/// The admissions of a request's elements, in order.
-pub(super) struct Admissions {
-    pub items: Vec<Admission>,
-    /// The Unix time at which the last of them was decided.
-    pub time_ms: u64,
-}
-
-impl Admissions {
-    /// Returns whether a transfer was refused because it waited too long for its verification.
-    pub fn has_queue_timeout(&self) -> bool {
-        (self.items.iter())
-            .any(|item| matches!(item, Admission::Overloaded(_, Overload::Verification)))
-    }
-}
 
 /// Part of a request that waits for a thread.
 struct QueuedCandidates {
@@ -458,69 +366,4 @@ struct Unverified<'a> {
 struct Chunk<'a> {
     admissions: Vec<Option<Admission>>,
     unverified: Vec<Unverified<'a>>,
-}
-
-fn check_candidate<'a>(
-    tip: &ChainState,
-    now_ms: u64,
-    candidate: &'a Candidate,
-) -> Result<&'a Transfer, Admission> {
-    let checked = (candidate.as_ref())
-        .map_err(|malformed| Admission::Malformed(Box::new(malformed.clone())))?;
-    let (transfer, byte_size) = (checked.as_ref(), checked.as_bytes().len());
-    let key = transfer.get_key();
-    if tip.get_configuration().get_protocol_version() == 1 && transfer.get_bundle().is_some() {
-        let reason = "invalid bundle: protocol version 1 requires a signature for each transfer";
-        return Err(Admission::Refused(key, reason.into()));
-    }
-    check_configuration(tip, transfer, byte_size)
-        .map_err(|reason| Admission::refuse_by_configuration(tip, key, reason))?;
-    let Some(window_ms) = tip
-        .get_configuration()
-        .get_parameters()
-        .deduplication_window_ms
-    else {
-        return Ok(checked);
-    };
-    let reason = match transfer.get_deadline_ms(window_ms) {
-        Some(deadline_ms) if deadline_ms <= now_ms + window_ms => return Ok(checked),
-        Some(deadline_ms) => format!(
-            "invalid expires_at_ms: the deadline {deadline_ms} is more than \
-             deduplication_window_ms = {window_ms} ahead; submit it from {} on, or sign an earlier \
-             one with the same id only if nobody will resubmit this transfer: both could be paid",
-            deadline_ms - window_ms
-        ),
-        None => format!(
-            "invalid expires_at_ms: the transfer has no deadline; set expires_at_ms to at most \
-             {window_ms} ms from now, or use a UUIDv7 id"
-        ),
-    };
-    Err(Admission::Refused(key, reason.into()))
-}
-
-fn check_configuration(
-    tip: &ChainState,
-    transfer: TransferRef<'_>,
-    byte_size: usize,
-) -> Result<(), String> {
-    let configuration = tip.get_configuration();
-    let find_member = |field, member| {
-        (configuration.find_member(member))
-            .ok_or_else(|| format!("invalid {field}: member {member} is not in the configuration"))
-    };
-    let debtor = find_member("debtor_member", transfer.get_debtor_member())?;
-    find_member("creditor_member", transfer.get_creditor_member())?;
-    if debtor.is_suspended {
-        return Err(format!(
-            "invalid debtor_member: member {} is suspended",
-            debtor.id
-        ));
-    }
-    let max_bytes = configuration.get_parameters().max_block_bytes - Header::BYTE_SIZE;
-    if byte_size > max_bytes {
-        return Err(format!(
-            "invalid transfer: a block holds at most {max_bytes} bytes"
-        ));
-    }
-    Ok(())
 }

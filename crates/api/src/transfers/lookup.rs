@@ -6,10 +6,10 @@ use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry};
 use tokio::time::{Instant, timeout_at};
 
 use super::absences::{attach_absences, attach_optional_absences};
-use super::answer::{ANSWER_BYTES, Answer};
-use super::pending::PERSISTENCE_TIMEOUT;
+use super::answer::{ANSWER_BYTES, Answer, can_be_second_use};
+use super::pending_transfer::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
-use super::search::{can_be_second_use, search_history, search_index};
+use super::search::{search_history, search_index};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;

@@ -22,12 +22,6 @@ const QUERIES_PER_JOB: usize = 1000;
 /// The entry of an applied key, `None` if it was not applied, or why the history cannot tell.
 pub(super) type Finding = Result<Option<IndexEntry>, &'static str>;
 
-/// Returns whether `entry` can hide an earlier use of its id by a body with `deadline_ms`.
-pub(super) fn can_be_second_use(entry: &IndexEntry, deadline_ms: u64, window_ms: u64) -> bool {
-    entry.retain_until_ms > deadline_ms.saturating_add(window_ms)
-        && entry.retain_until_ms != IndexEntry::PERMANENT
-}
-
 pub(super) async fn search_index(
     state: &State,
     caller: &Caller,

@@ -12,16 +12,16 @@ use delmora_types::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::attach_absences;
-use super::admission::{Admission, Admissions, Admitter, Candidate, RepeatPolicy};
+use super::admission::{Admitter, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
-use super::pending::PERSISTENCE_TIMEOUT;
+use super::candidate::{Admission, Admissions, Candidate};
+use super::pending_transfer::PERSISTENCE_TIMEOUT;
 use super::receipts::{attach_receipts, attach_repeat_receipts};
 use super::search::{Finding, search_history, search_index};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
-use crate::metrics::HistogramTimer;
 use crate::state::State;
 
 /// The memory of one element while its request waits, a reason for its refusal included.
@@ -124,12 +124,7 @@ impl Submission<'_> {
         let Some(last) = iter_unresolved().next_back() else {
             return Ok(());
         };
-        // A request with `timeout_ms=0` does not wait for finality, so it is no sample.
         if !self.wait_timeout.is_zero() {
-            let _timer = HistogramTimer(
-                &self.state.metrics.finality_seconds,
-                self.arrival.into_std(),
-            );
             let all_resolved = async {
                 last.answer.wait().await;
                 for entry in iter_unresolved() {

@@ -1,12 +1,9 @@
 //! Admission of bundled transfers.
 
-use std::sync::Arc;
-
 use delmora_api::Limits;
 use delmora_types::api::TransferStatus::{Overloaded, Pending, Rejected};
 use delmora_types::{Signature, Transfer, TransferBody, UnsignedBundle};
 
-use crate::backend::MemoryBackend;
 use crate::fixture::*;
 
 fn build_bodies() -> Vec<TransferBody> {
@@ -55,15 +52,4 @@ async fn a_forged_or_malformed_bundle_admits_nothing() {
     let problem = expect_problem(response, 400, Some("transfers")).await;
     assert!(problem.detail.contains("not to root"), "{problem:?}");
     assert_eq!(fixture.get_submitted(), []);
-}
-
-#[tokio::test]
-async fn protocol_version_1_refuses_bundles() {
-    let backend = Arc::new(MemoryBackend::new(None));
-    let fixture = Fixture::start_unready(backend, Limits::default(), None).await;
-    fixture.api.set_ready();
-    let results = fixture.submit_now(&sign_bundle(&fixture)).await;
-    assert_eq!(get_statuses(&results), [Rejected; 5]);
-    let reason = results[0].reason.as_deref().unwrap();
-    assert!(reason.contains("protocol version 1"), "{reason}");
 }

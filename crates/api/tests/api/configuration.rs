@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use delmora_api::{ChainReader, Limits, Submitter};
-use delmora_types::api::{
-    ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest, TransferStatus,
-};
+use delmora_api::{ChainReader, Limits};
+use delmora_types::api::{ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest};
 use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
-use delmora_types::{MemberId, SecretKey, Slot, TransferBody, ValidatorIndex, View};
+use delmora_types::{MemberId, SecretKey, Slot, ValidatorIndex, View};
 
 use crate::authority::Authority;
 use crate::backend::MemoryBackend;
@@ -191,68 +189,24 @@ async fn assert_all_reports_are_required(validator_count: u16) {
 }
 
 #[tokio::test]
-async fn a_transfer_stays_pending_over_the_switch_to_version_3() {
+async fn a_chain_of_version_2_admits_no_transfer_and_no_record() {
     let network = Arc::into_inner(MemoryBackend::default().network).unwrap();
     let backend = MemoryBackend::from_network(network.with_protocol_version(2).unwrap());
     let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
     fixture.api.set_ready();
-    let transfers = fixture.sign_transfers(0, [1]);
-    fixture.submit_now(&transfers).await;
-    let change = Change {
-        number: 1,
-        expires_at_ms: None,
-        operations: vec![Operation::SetProtocolVersion {
-            protocol_version: 3,
-            deduplication_window_ms: None,
-        }],
-    };
-    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
-    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
-    (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
-    let state = fixture.backend.get_chain_state();
-    assert_eq!(state.get_configuration().get_protocol_version(), 3);
-    let result = fixture.look_up_transfer(&transfers[0]).await;
-    assert_eq!(result.status, TransferStatus::Pending);
-}
-
-/// See `journal/bugs/kb237-pending-across-the-switch.md`.
-#[tokio::test]
-async fn a_distant_expiry_is_not_pending_after_the_switch_to_version_2_or_a_restart() {
-    let backend = MemoryBackend::new(None);
-    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
-    fixture.api.set_ready();
-    let distant = TransferBody {
-        expires_at_ms: fixture.backend.get_clock_ms() + 10 * DEDUPLICATION_WINDOW_MS,
-        ..build_body(0, 2)
-    };
-    let transfers = [build_body(0, 1), distant].map(|body| fixture.sign_body(&body));
-    let results = fixture.submit_now(&transfers).await;
-    assert_eq!(get_statuses(&results), [TransferStatus::Pending; 2]);
-    let change = Change {
-        number: 1,
-        expires_at_ms: None,
-        operations: vec![Operation::SetProtocolVersion {
-            protocol_version: 2,
-            deduplication_window_ms: Some(DEDUPLICATION_WINDOW_MS),
-        }],
-    };
-    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
-    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
-    (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
-    let restarted = fixture.restart().await;
-    restarted.api.restore_pending(&transfers);
-    let mut are_pending = Vec::new();
-    for fixture in [&fixture, &restarted] {
-        for transfer in &transfers {
-            let result = fixture.look_up_transfer(transfer).await;
-            are_pending.push(result.status == TransferStatus::Pending);
-        }
-    }
-    assert_eq!(are_pending, [true, false, true, false]);
-    for fixture in [fixture, restarted] {
-        let result = fixture.submit_now(&transfers[1..]).await.remove(0);
-        assert_eq!(result.status, TransferStatus::Rejected);
-        assert!(result.reason.unwrap().contains("both could be paid"));
+    let body = encode_submission(&fixture.sign_transfers(0, [1]));
+    let record = approve_change(&fixture, build_change(1), 3);
+    for response in [
+        fixture.post_binary("/v1/transfers", body).await,
+        fixture
+            .build_post(RECORDS_PATH)
+            .json(&record)
+            .send()
+            .await
+            .unwrap(),
+    ] {
+        let problem = expect_problem(response, 503, None).await;
+        assert!(problem.detail.contains("release 0.4.0"), "{problem:?}");
     }
 }
 
@@ -333,35 +287,4 @@ async fn only_the_unaltered_schedule_proves_the_change_status() {
         altered[index] ^= 1;
         assert!(ChangeStatus::from_schedule(genesis, &proof, &altered).is_err());
     }
-}
-
-/// The origin drops it (D10), so a resubmission must not wait for its entry.
-#[tokio::test]
-async fn a_distant_expiry_is_not_pending_after_a_state_sync_over_the_switch_to_version_2() {
-    let window_ms = delmora_types::Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
-    let backend = MemoryBackend::new(None);
-    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
-    fixture.api.set_ready();
-    let mut body = build_body(0, 1);
-    body.expires_at_ms = get_start_ms(1) + 3 * window_ms;
-    let transfers = [fixture.sign_body(&body)];
-    assert_eq!(
-        fixture.submit_now(&transfers).await[0].status,
-        TransferStatus::Pending
-    );
-    let change = Change {
-        number: 1,
-        expires_at_ms: None,
-        operations: vec![Operation::SetProtocolVersion {
-            protocol_version: 2,
-            deduplication_window_ms: None,
-        }],
-    };
-    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
-    fixture.execute_batches(vec![batch], View(0), 0);
-    let delay_ms = window_ms * 5 / 2;
-    (0..=WINDOW).for_each(|_| drop(fixture.execute_block(&[], View(0), delay_ms)));
-    fixture.finalize_late(&[], delay_ms);
-    let result = fixture.look_up_transfer(&transfers[0]).await;
-    assert_ne!(result.status, TransferStatus::Pending);
 }

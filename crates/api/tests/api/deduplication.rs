@@ -521,21 +521,18 @@ async fn full_attestation_requests_of_one_client_are_open_concurrently() {
 }
 
 #[tokio::test]
-async fn protocol_version_1_needs_no_deadline_and_its_receipts_are_attested() {
+async fn a_chain_of_version_1_is_read_only_and_its_receipts_are_attested() {
     let fixture =
         Fixture::start_unready(Arc::new(MemoryBackend::new(None)), Limits::default(), None).await;
     fixture.api.set_ready();
     let transfer = sign_undated(&fixture, 1);
-    assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
+    let body = encode_submission(std::slice::from_ref(&transfer));
+    let problem = expect_problem(fixture.post_binary("/v1/transfers", body).await, 503, None).await;
+    assert!(problem.detail.contains("release 0.4.0"), "{problem:?}");
+    assert_eq!(fixture.get_submitted(), []);
     finalize_next(&fixture, &[&transfer], 0);
     advance_time(&fixture, 1000 * WINDOW_MS);
-    assert_eq!(submit_verified(&fixture, &transfer).await.status, Finalized);
-    assert_eq!(
-        submit_verified(&fixture, &sign_payment(&fixture, 1, 100, 0))
-            .await
-            .status,
-        Finalized
-    );
+    fixture.assert_finalized(&fixture.look_up_transfer(&transfer).await, &transfer, 1);
     assert_eq!(
         fixture
             .look_up_transfer(&sign_undated(&fixture, 2))

@@ -12,6 +12,8 @@ use delmora_types::api::{
 };
 use delmora_types::{Outcome, Slot, SlotProof, Transfer, TransferBody, ValidatorIndex};
 
+use delmora_types::clock::get_unix_time_ms;
+
 use crate::fixture::*;
 
 #[tokio::test]
@@ -229,18 +231,31 @@ async fn the_status_omits_peers_on_request() {
 }
 
 #[tokio::test]
-async fn the_finality_histogram_counts_requests_that_time_out_or_are_cancelled() {
+async fn finality_is_measured_from_the_first_admission() {
     let fixture = Fixture::start().await;
-    let transfers = fixture.sign_transfers(0, 0..2);
-    fixture.submit_now(&transfers[..1]).await;
-    assert_eq!(fixture.get_metric("finality_seconds_count"), Some(0));
-    fixture.start_submit(&transfers[..1], 1).await.unwrap();
-    assert_eq!(fixture.get_metric("finality_seconds_count"), Some(1));
-    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
-    fixture.wait_for_submitted(2).await;
-    fixture.submit_now(&transfers).await;
-    waiting.abort();
-    fixture.wait_for_metric("finality_seconds_count", 2).await;
+    // Stamped ahead, so that the later slots have not started and add no latency of their own.
+    (0..=WINDOW).for_each(|_| drop(fixture.finalize_late(&[], get_unix_time_ms())));
+    let transfers = [fixture.sign_body(&delmora_types::TransferBody {
+        expires_at_ms: get_unix_time_ms() + 2 * GENESIS_TIME_MS,
+        ..build_body(0, 1)
+    })];
+    for _ in 0..4 {
+        fixture.start_submit(&transfers, 100).await.unwrap();
+    }
+    let slot = fixture
+        .finalize_late(&transfers, get_unix_time_ms())
+        .link
+        .slot;
+    let counts = ["0.3", "+Inf"]
+        .map(|bound| fixture.get_metric(&format!("finality_seconds_bucket{{le=\"{bound}\"}}")));
+    assert_eq!(counts, [Some(0), Some(1)]);
+    let path = format!("/v1/block-summaries?from={slot}&to={slot}");
+    let summary: delmora_types::api::BlockSummary =
+        fixture.get_path(&path).await.json().await.unwrap();
+    assert!(
+        (400..60_000).contains(&summary.finality_ms.unwrap()),
+        "{summary:?}"
+    );
 }
 
 #[tokio::test]

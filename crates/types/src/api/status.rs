@@ -44,7 +44,7 @@ pub struct Health {
     pub network_slot: Slot,
     /// The time since this validator last finalized a slot, or since its start.
     pub stall_ms: u64,
-    /// The longest time from a slot's start to its finalization here, in the last five minutes and
+    /// The highest `finality_ms` of the slots in the last five minutes and
     /// since this validator has been ready.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_finality_ms: Option<u64>,
@@ -68,7 +68,7 @@ pub struct PeerStatus {
     /// Whether the link to the peer is up.
     pub connected: bool,
     /// The highest protocol version of the peer's release. A peer reports it only while a lower version
-    /// is in force, and release 0.2.0 never does.
+    /// is in force.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub supported_protocol_version: Option<u32>,
 }
@@ -102,6 +102,10 @@ pub struct BlockSummary {
     /// This validator's clock when it finalized the slot. Recent slots only.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub finalized_at_ms: Option<u64>,
+    /// The time until then from the slot's start, or if that is longer, from this validator's first
+    /// admission of the oldest transfer that the block decides. Recent slots only.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub finality_ms: Option<u64>,
 }
 
 impl BlockSummary {
@@ -131,6 +135,7 @@ impl BlockSummary {
             applied_count: outcomes.iter().filter(is_applied).count(),
             next_start_ms: summary.execution.map(|execution| execution.next_start_ms),
             finalized_at_ms: None,
+            finality_ms: None,
         }
     }
 }
