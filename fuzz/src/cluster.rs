@@ -7,6 +7,7 @@ use std::sync::Arc;
 use delmora_core::{
     Action, Config, Ingress, Input, Message, Now, Record, Replica, Restorer, Setup,
 };
+use delmora_execution::MemoryLedger;
 use delmora_types::Configuration;
 use delmora_types::*;
 

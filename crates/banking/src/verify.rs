@@ -12,9 +12,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{ChainVerifier, ProofVerifier};
+use delmora_execution::MemoryLedger;
 use delmora_types::{
-    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, Header,
-    MemoryLedger, Slot, Verifier,
+    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, Header, Slot,
+    Verifier,
 };
 
 pub use self::live::{

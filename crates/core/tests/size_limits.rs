@@ -6,6 +6,7 @@ use delmora_core::message::{
     VoteKind,
 };
 use delmora_core::{History, Message, build_sync_reply};
+use delmora_execution::MemoryLedger;
 use delmora_types::api::BlockStreamItem;
 use delmora_types::dealer::deal_network;
 use delmora_types::size_limits::{

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use delmora_core::Committee;
 use delmora_core::message::build_coin_message;
+use delmora_execution::MemoryLedger;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, LeaderSchedule, MemoryLedger, Slot, TransferKey, ValidatorIndex, View,
+    Hash, LeaderSchedule, Slot, TransferKey, ValidatorIndex, View,
 };
 
 use crate::Verdict;
@@ -199,7 +200,8 @@ impl Chain {
         }
         self.speculation.take_if(|(hash, _)| *hash != block_hash);
         let (_, link) = self.speculation.get_or_insert_with(|| {
-            let Ok(executed) = self.ledger.state.execute_block(block, &self.ledger.index);
+            let Ok(executed) =
+                delmora_execution::execute_block(&self.ledger.state, block, &self.ledger.index);
             (block_hash, executed.state.get_link())
         });
         Some(*link)

@@ -80,6 +80,7 @@ impl Verifier for KeyedHashVerifier {
                 .find_member(transfer.get_debtor_member())
                 .is_some_and(|debtor| {
                     !debtor.is_suspended
+                        && configuration.can_decode(transfer)
                         && match transfer.get_bundle() {
                             Some(bundle) => {
                                 bundle.signature

@@ -4,6 +4,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use criterion::{BenchmarkId, Criterion, Throughput, criterion_group, criterion_main};
+use delmora_execution::MemoryLedger;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::ed25519::{Backend, SignedMessage};
 use delmora_types::*;

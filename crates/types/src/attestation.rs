@@ -28,10 +28,15 @@ impl AbsenceClaim {
     pub const MAX_COUNT: usize = 1000;
     /// Stands for an `expires_at_ms` that the sender of a lookup does not know.
     pub const UNKNOWN_EXPIRY: u64 = u64::MAX;
+    /// Stands for every attempt of a dated id: its range has ended, and it was never used (I5).
+    pub const WHOLE_ID: u64 = u64::MAX - 1;
 
     /// Returns the deadline of such a body. Protocol version 1 derives none from the id.
     pub fn get_deadline_ms(&self, parameters: &Parameters) -> Option<u64> {
         match parameters.deduplication_window_ms {
+            Some(window_ms) if self.expires_at_ms == Self::WHOLE_ID => {
+                self.key.get_deadline_ms(0, window_ms)
+            }
             Some(window_ms) => self.key.get_deadline_ms(self.expires_at_ms, window_ms),
             None => Some(self.expires_at_ms).filter(|expires_at_ms| *expires_at_ms > 0),
         }

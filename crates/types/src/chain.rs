@@ -53,7 +53,7 @@ pub struct ExecutionSummary {
     pub statements_root: Hash,
     /// The hash of the slot's index updates.
     pub index_hash: Hash,
-    /// The highest `retain_until_ms` among those updates, or 0.
+    /// The highest `retain_until_ms` among those updates that are not permanent, or 0.
     #[borsh(
         serialize_with = "codec::write_u64",
         deserialize_with = "codec::read_u64"

@@ -5,25 +5,27 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::deduplication::{Deduplicated, Deduplicator};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
 use crate::governance::{
     Change, ConfigurationProof, Governance, GovernanceRecord, GovernanceSnapshot,
 };
+use crate::identity_state::IdLimitChange;
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
 use crate::{
     AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, Error, ExecutionRecord,
-    ExecutionSummary, FinalizedBlock, Genesis, Hash, Header, HistoryQuery, IndexUpdate,
-    LeaderSchedule, MemberId, Outcome, Result, Slot, SlotCommitment, StatementHead, StatementTree,
-    TransferIndex, codec,
+    ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header, HistoryQuery, IdRules,
+    IdentityState, IndexEntry, IndexUpdate, LeaderSchedule, MemberId, Outcome, PermanentLog,
+    PermanentRecord, Result, Slot, SlotCommitment, StatementHead, StatementTree, codec,
 };
 
 /// The stored and transferred form of a [`ChainState`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainSnapshot {
+    /// `None` unless the last slot ran protocol version 4.
+    identity: Option<IdentityState>,
     salt_seed: Option<Hash>,
     links: Vec<ChainLink>,
     /// The statement heads, in ascending order of member.
@@ -41,6 +43,7 @@ impl ChainSnapshot {
 
 impl BorshSerialize for ChainSnapshot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        IdentityState::write_prefix(self.identity.as_ref(), writer)?;
         write_salt_prefix(self.salt_seed, writer)?;
         codec::write_list(&self.links, writer)?;
         codec::write_list(&self.heads, writer)?;
@@ -50,8 +53,10 @@ impl BorshSerialize for ChainSnapshot {
 
 impl BorshDeserialize for ChainSnapshot {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (salt_seed, mut reader) = read_salt_prefix(reader)?;
+        let (identity, mut reader) = IdentityState::read_prefix(reader)?;
+        let (salt_seed, mut reader) = read_salt_prefix(&mut reader)?;
         Ok(Self {
+            identity,
             salt_seed,
             links: codec::read_list(&mut reader)?,
             heads: codec::read_list(&mut reader)?,
@@ -69,9 +74,19 @@ pub struct ChainState {
     links: Vec<ChainLink>,
     statements: StatementTree,
     leaders: LeaderSchedule,
+    /// `None` unless the next slot runs protocol version 4.
+    identity: Option<IdentityState>,
 }
 
-/// The result of [`ChainState::execute_block`]. It takes effect only if the block is decided.
+/// What execution has decided about the transfers of one block.
+pub struct Decisions {
+    /// One outcome per transfer, in block order.
+    pub outcomes: Vec<Outcome>,
+    /// See [`ExecutionRecord::extensions`].
+    pub extensions: Vec<IndexUpdate>,
+}
+
+/// The result of [`ChainState::apply_block`]. It takes effect only if the block is decided.
 #[derive(Clone, Debug)]
 pub struct ExecutedBlock {
     /// The block.
@@ -80,6 +95,8 @@ pub struct ExecutedBlock {
     pub state: ChainState,
     /// What to write to the index, in order.
     pub index_updates: Vec<IndexUpdate>,
+    /// What to append to the permanent log (I6).
+    pub permanent_record: Option<PermanentRecord>,
     outcomes: Vec<Outcome>,
     execution: Option<ExecutionRecord>,
     parent_chain_hash: Hash,
@@ -109,7 +126,28 @@ impl ChainState {
             links: vec![ChainLink::from_genesis(genesis)],
             statements: StatementTree::new(heads.collect(), None),
             leaders: LeaderSchedule::new(genesis, Slot(0)),
+            identity: None,
         }
+        .with_initial_identity()
+    }
+
+    /// Adds the identity state if the next slot is the first of protocol version 4. The last slot of
+    /// version 3 does not commit to it, so that it has the same chain hash in release 0.4.0.
+    fn with_initial_identity(mut self) -> Self {
+        if self.identity.is_none() && self.get_id_rules().has_permanent_ids() {
+            let parameters = self.get_configuration().get_parameters();
+            self.identity = Some(IdentityState::new(
+                self.get_link(),
+                &self.statements,
+                parameters,
+            ));
+        }
+        self
+    }
+
+    /// Returns the identity state if the chain hash of `slot`, the last one, commits to it.
+    fn get_committed_identity(&self, slot: Slot) -> Option<&IdentityState> {
+        (self.identity.as_ref()).filter(|identity| identity.first_slot <= slot)
     }
 
     /// Restores a state. One from a peer needs [`Self::check_commitment`].
@@ -119,12 +157,21 @@ impl ChainState {
             "snapshot",
             "expected at least one link"
         );
-        Ok(Self {
+        // The chain hash would not cover a state that claims a later first slot.
+        let last_slot = snapshot.find_last_link().map(|link| link.slot);
+        ensure!(
+            (snapshot.identity.iter()).all(|identity| Some(identity.first_slot) <= last_slot),
+            "snapshot",
+            "its identity state starts after its last slot"
+        );
+        let state = Self {
             governance: Governance::from_snapshot(genesis, snapshot.governance)?,
             links: snapshot.links,
             statements: StatementTree::new(snapshot.heads, snapshot.salt_seed),
             leaders: snapshot.leaders,
-        })
+            identity: snapshot.identity,
+        };
+        Ok(state.with_initial_identity())
     }
 
     /// Restores the state of a chain that has only run protocol version 1 from the links of its
@@ -143,6 +190,7 @@ impl ChainState {
     /// Returns the form that [`Self::from_snapshot`] takes.
     pub fn to_snapshot(&self) -> ChainSnapshot {
         ChainSnapshot {
+            identity: self.get_committed_identity(self.get_link().slot).cloned(),
             salt_seed: self.statements.get_salt_seed(),
             links: self.links.clone(),
             heads: self.statements.get_heads().to_vec(),
@@ -186,6 +234,9 @@ impl ChainState {
         codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
         bytes.extend(codec::encode_value(&self.leaders));
         bytes.extend(self.governance.encode_state(slot));
+        if let Some(identity) = self.get_committed_identity(slot) {
+            bytes.extend(identity.compute_hash(self.statements.get_salt_seed()).0);
+        }
         bytes
     }
 
@@ -193,7 +244,14 @@ impl ChainState {
     pub(crate) fn decode_governance(genesis: &Genesis, mut schedule: &[u8]) -> Result<Governance> {
         codec::read_list::<ChainLink, _>(&mut schedule)
             .map_err(|error| Error::reject_field("schedule", error))?;
-        let (_, snapshot): (LeaderSchedule, _) = codec::decode_value("schedule", schedule)?;
+        let (_, snapshot): (LeaderSchedule, _) = BorshDeserialize::deserialize(&mut schedule)
+            .map_err(|error| Error::reject_field("schedule", error))?;
+        ensure!(
+            [0, size_of::<Hash>()].contains(&schedule.len()),
+            "schedule",
+            "expected the hash of the identity state or nothing at its end, found {} bytes",
+            schedule.len()
+        );
         Governance::from_snapshot(genesis, snapshot)
     }
 
@@ -247,6 +305,21 @@ impl ChainState {
         &self.leaders
     }
 
+    /// The rules of the next slot.
+    pub fn get_id_rules(&self) -> IdRules {
+        IdRules::from_configuration(self.get_configuration())
+    }
+
+    /// The members' counts and limits, or `None` unless the next slot runs protocol version 4.
+    pub fn get_identity(&self) -> Option<&IdentityState> {
+        self.identity.as_ref()
+    }
+
+    /// The permanent log through the last slot (I6).
+    pub fn get_permanent_log(&self) -> PermanentLog {
+        (self.get_identity()).map_or(PermanentLog::EMPTY, |identity| identity.log)
+    }
+
     /// The members' statement heads.
     pub fn get_statements(&self) -> &StatementTree {
         &self.statements
@@ -259,13 +332,29 @@ impl ChainState {
 
     /// Returns the query that decides `claim`, if no later block can apply its transfer.
     pub fn find_history_query(&self, claim: &AbsenceClaim) -> Option<HistoryQuery> {
-        let (key, deadline_ms) = (
-            claim.key,
-            claim.get_deadline_ms(self.get_configuration().get_parameters()),
-        );
-        (deadline_ms? < self.get_next_start_ms()
-            || WindowMutation::AttestBeforeDeadline.is_enabled())
-        .then_some(HistoryQuery { key, deadline_ms })
+        let (key, parameters) = (claim.key, self.get_configuration().get_parameters());
+        let deadline_ms = claim.get_deadline_ms(parameters)?;
+        let range_ms = key.get_range_ms(parameters.get_deduplication_window_ms());
+        let dated = (self.get_identity().zip(range_ms))
+            .filter(|_| claim.expires_at_ms != AbsenceClaim::UNKNOWN_EXPIRY);
+        if claim.expires_at_ms == AbsenceClaim::WHOLE_ID {
+            // Version 3 could pay a UUIDv7 outside its range, where only an import makes it known.
+            let (identity, range_ms) = dated.as_ref()?;
+            if *range_ms.start() <= identity.switch_ms
+                && !identity.get_member(key.debtor_member).is_migrated
+                && !WindowMutation::AttestUnmigratedId.is_enabled()
+            {
+                return None;
+            }
+        }
+        let last_ms = dated.map_or(deadline_ms, |(_, range_ms)| {
+            deadline_ms.min(*range_ms.end())
+        });
+        (last_ms < self.get_next_start_ms() || WindowMutation::AttestBeforeDeadline.is_enabled())
+            .then_some(HistoryQuery {
+                key,
+                deadline_ms: Some(deadline_ms),
+            })
     }
 
     /// Returns the start of the slot `distance` after the last. `distance` is 1 to `window`.
@@ -278,19 +367,27 @@ impl ChainState {
         }
     }
 
-    /// Executes the valid `block` of the next slot, and changes nothing. `index` must reflect
-    /// exactly the slots through this state's.
-    pub fn execute_block<I: TransferIndex + ?Sized>(
+    /// Returns the effects of the valid `block` of the next slot, and changes nothing. `decide` gets
+    /// the slot's rules and the fingerprints of its transfers.
+    pub fn apply_block<E>(
         &self,
         block: &Block,
-        index: &I,
-    ) -> Result<ExecutedBlock, I::Error> {
-        let (governance, deduplicator) = self.execute_records(block);
-        let deduplicated = deduplicator.decide_outcomes(index, self.get_next_start_ms())?;
-        Ok(self.append_outcomes(block, governance, deduplicated))
+        decide: impl FnOnce(IdRules, &[Fingerprints]) -> Result<Decisions, E>,
+    ) -> Result<ExecutedBlock, E> {
+        let mut governance = self.governance.clone();
+        let limit_changes = governance.execute_block(&self.get_link(), block);
+        // The records come first, because the block that holds the upgrade from version 1 runs version 2.
+        let rules = match self.get_id_rules() {
+            IdRules::Version1 => IdRules::from_configuration(governance.get_latest()),
+            rules => rules,
+        };
+        let fingerprints = rules.list_fingerprints(block);
+        let decisions = decide(rules, &fingerprints)?;
+        let insertions = rules.list_insertions(block, &fingerprints, &decisions.outcomes);
+        Ok(self.append_outcomes(block, (governance, limit_changes), decisions, insertions))
     }
 
-    /// Like [`Self::execute_block`], with the stored outcomes of `finalized` in place of the index.
+    /// Applies the stored outcomes of `finalized`, and requires its chain hash.
     pub fn replay_block(&self, finalized: &FinalizedBlock) -> Result<ExecutedBlock> {
         let FinalizedBlock {
             block,
@@ -299,15 +396,13 @@ impl ChainState {
             link,
             ..
         } = finalized;
-        let (governance, deduplicator) = self.execute_records(block);
-        let deduplicated = Deduplicated {
+        let decisions = Decisions {
             outcomes: outcomes.clone(),
-            insertions: deduplicator.list_insertions(outcomes),
             extensions: (execution.iter().flat_map(|execution| &execution.extensions))
                 .copied()
                 .collect(),
         };
-        let executed = self.append_outcomes(block, governance, deduplicated);
+        let executed = self.apply_block(block, |_, _| Ok::<_, Error>(decisions))?;
         let computed = executed.state.get_link();
         ensure!(
             computed == *link,
@@ -317,28 +412,16 @@ impl ChainState {
         Ok(executed)
     }
 
-    /// The records come first, because the block that holds the upgrade runs protocol version 2.
-    fn execute_records<'a>(&self, block: &'a Block) -> (Governance, Deduplicator<'a>) {
-        let mut governance = self.governance.clone();
-        governance.execute_block(&self.get_link(), block);
-        let window_ms = governance
-            .get_latest()
-            .get_parameters()
-            .deduplication_window_ms;
-        (governance, Deduplicator { block, window_ms })
-    }
-
     fn append_outcomes(
         &self,
         block: &Block,
-        governance: Governance,
-        deduplicated: Deduplicated,
-    ) -> ExecutedBlock {
-        let Deduplicated {
+        (governance, limit_changes): (Governance, Vec<IdLimitChange>),
+        Decisions {
             outcomes,
-            insertions: mut index_updates,
             extensions,
-        } = deduplicated;
+        }: Decisions,
+        mut index_updates: Vec<IndexUpdate>,
+    ) -> ExecutedBlock {
         index_updates.extend(&extensions);
         let (parameters, parent) = (self.get_configuration().get_parameters(), self.get_link());
         let latest = governance.get_latest().clone();
@@ -356,6 +439,11 @@ impl ChainState {
         if state.links.len() as u64 == parameters.window {
             state.links.remove(0);
         }
+        let permanent_record = state.identity.as_mut().and_then(|identity| {
+            (limit_changes.into_iter()).for_each(|change| identity.apply_change(change));
+            identity.append_block(block, &outcomes, &extensions, &index_updates)
+        });
+        let has_permanent_log = state.identity.is_some();
         let execution = (latest.get_protocol_version() >= 2).then(|| {
             state.statements.add_members(latest.get_members());
             let has_salt = self.get_configuration().get_protocol_version() >= 3;
@@ -368,6 +456,7 @@ impl ChainState {
                 index_retain_until_ms: (index_updates
                     .iter()
                     .map(|update| update.entry.retain_until_ms))
+                .filter(|time_ms| *time_ms != IndexEntry::PERMANENT || !has_permanent_log)
                 .fold(0, u64::max),
                 configuration_hash: latest.get_hash(),
                 schedule_hash: state.hash_schedule(parent.slot.next()),
@@ -397,8 +486,9 @@ impl ChainState {
         });
         ExecutedBlock {
             block: block.clone(),
-            state,
+            state: state.with_initial_identity(),
             index_updates,
+            permanent_record,
             outcomes,
             execution,
             parent_chain_hash: parent.chain_hash,

@@ -161,7 +161,7 @@ impl Configuration {
     /// Limit on the number of validators.
     pub const MAX_VALIDATORS: usize = 1024;
     /// The highest protocol version that this release implements, and that of a new genesis.
-    pub const MAX_PROTOCOL_VERSION: u32 = 3;
+    pub const MAX_PROTOCOL_VERSION: u32 = 4;
 
     /// Validates the contents of configuration 0 and computes `network_id`.
     pub(crate) fn new_initial(
@@ -178,6 +178,11 @@ impl Configuration {
             parameters.deduplication_window_ms.is_some() == (protocol_version > 1),
             "version",
             "deduplication_window_ms is absent in version 1 and required later, found version {protocol_version}"
+        );
+        ensure!(
+            parameters.permanent_id_quota.is_none() || protocol_version >= 4,
+            "version",
+            "permanent_id_quota needs version 4, found version {protocol_version}"
         );
         let mut identities = Vec::with_capacity(validators.len());
         for (expected_index, info) in validators.iter().enumerate() {
@@ -296,7 +301,14 @@ impl Configuration {
         let debtor = transfer.get_debtor_member();
         self.get_number() == verified.get_number()
             || (self.find_member(debtor) == verified.find_member(debtor)
+                && self.can_decode(transfer)
                 && self.find_member(transfer.get_creditor_member()).is_some())
+    }
+
+    /// Returns whether the protocol version has the encoding of `transfer`: markers need version 4.
+    #[inline]
+    pub fn can_decode(&self, transfer: TransferRef<'_>) -> bool {
+        !transfer.is_marker() || self.get_protocol_version() >= 4
     }
 
     /// Returns whether `index` is one of the validators.

@@ -1,15 +1,16 @@
-//! The exactly-once rule (R7): deadlines, index entries and their retention.
+//! Index entries and their retention (R7). `delmora-execution` decides which transfers get one.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::hash::BuildHasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use crate::mutation::WindowMutation;
-use crate::{Block, Hash, Header, Outcome, Slot, TransferKey, TransferRef, codec};
+use crate::{
+    Block, Configuration, Hash, Header, IdKind, Outcome, Slot, TransferKey, TransferRef, codec,
+};
 
 /// The two truncated hashes by which an [`IndexEntry`] recognizes a body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +71,8 @@ pub struct IndexEntry {
 }
 
 impl IndexEntry {
-    /// The `retain_until_ms` of a transfer that took effect under protocol version 1.
+    /// The `retain_until_ms` of a transfer that took effect under protocol version 1, and from
+    /// version 4 on of an id that is imported or not dated.
     pub const PERMANENT: u64 = u64::MAX;
 
     /// Returns the initial `retain_until_ms` of `key` in a block stamped `timestamp_ms`. It covers
@@ -172,35 +174,103 @@ pub enum HistoryAnswer {
     Indeterminate,
 }
 
-/// The result of R7 for one block.
-pub(crate) struct Deduplicated {
-    pub outcomes: Vec<Outcome>,
-    /// The initial entries of the applied transfers, in block order.
-    pub insertions: Vec<IndexUpdate>,
-    /// One update for each repeat that raised its entry's retention, in block order.
-    pub extensions: Vec<IndexUpdate>,
+/// How a slot's protocol version bounds and remembers ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdRules {
+    /// Version 1: an expiry is optional, and every entry is permanent.
+    Version1,
+    /// Versions 2 and 3: every id is forgotten after its retention.
+    Windowed {
+        /// The parameter `deduplication_window_ms`.
+        window_ms: u64,
+    },
+    /// Version 4: an id is dated or permanent (I1, I2).
+    Version4 {
+        /// The parameter `deduplication_window_ms`.
+        window_ms: u64,
+    },
 }
 
-/// R7 for one block.
-pub(crate) struct Deduplicator<'a> {
-    pub block: &'a Block,
-    /// `None` selects protocol version 1.
-    pub window_ms: Option<u64>,
-}
+impl IdRules {
+    /// Returns the rules of the slots that run under `configuration`.
+    pub fn from_configuration(configuration: &Configuration) -> Self {
+        match configuration.get_parameters().deduplication_window_ms {
+            None => Self::Version1,
+            Some(window_ms) if configuration.get_protocol_version() < 4 => {
+                Self::Windowed { window_ms }
+            }
+            Some(window_ms) => Self::Version4 { window_ms },
+        }
+    }
 
-impl Deduplicator<'_> {
+    /// Returns the deduplication window, which version 1 lacks.
+    #[inline]
+    pub fn get_window_ms(self) -> Option<u64> {
+        match self {
+            Self::Version1 => None,
+            Self::Windowed { window_ms } | Self::Version4 { window_ms } => Some(window_ms),
+        }
+    }
+
+    /// Returns whether these are the rules of version 4.
+    #[inline]
+    pub fn has_permanent_ids(self) -> bool {
+        matches!(self, Self::Version4 { .. })
+    }
+
+    /// Returns the entry of a body that uses `key` in the block with `header`.
+    #[inline]
+    pub fn build_entry(
+        self,
+        key: &TransferKey,
+        header: &Header,
+        fingerprints: &Fingerprints,
+    ) -> IndexEntry {
+        let is_permanent = self.has_permanent_ids()
+            && key.get_kind() != IdKind::Dated
+            && !WindowMutation::ForgetPermanentId.is_enabled();
+        IndexEntry {
+            slot: header.slot,
+            fingerprint: fingerprints.undated,
+            retain_until_ms: (self.get_window_ms().filter(|_| !is_permanent))
+                .map_or(IndexEntry::PERMANENT, |window_ms| {
+                    IndexEntry::compute_retention_ms(key, header.timestamp_ms, window_ms)
+                }),
+        }
+    }
+
+    /// Returns the new entries of `block`, in block order.
+    pub(crate) fn list_insertions(
+        self,
+        block: &Block,
+        fingerprints: &[Fingerprints],
+        outcomes: &[Outcome],
+    ) -> Vec<IndexUpdate> {
+        let mut insertions = Vec::with_capacity(outcomes.len());
+        for ((transfer, fingerprints), outcome) in
+            block.iter_transfers().zip(fingerprints).zip(outcomes)
+        {
+            if outcome.uses_id() {
+                let key = transfer.get_key();
+                let entry = self.build_entry(&key, block.get_header(), fingerprints);
+                insertions.push(IndexUpdate { key, entry });
+            }
+        }
+        insertions
+    }
+
     /// Returns the fingerprints of every transfer. In protocol version 1, both are the exact one.
-    fn list_fingerprints(&self) -> Vec<Fingerprints> {
+    pub(crate) fn list_fingerprints(self, block: &Block) -> Vec<Fingerprints> {
         /// The undated copies of this many bodies are hashed together, within the CPU's cache.
         const GROUP_SIZE: usize = 128;
-        let mut fingerprints = Vec::with_capacity(self.block.get_transfer_count());
-        let exact_hashes = self.block.iter_body_hashes().map(truncate_hash);
+        let mut fingerprints = Vec::with_capacity(block.get_transfer_count());
+        let exact_hashes = block.iter_body_hashes().map(truncate_hash);
         fingerprints.extend(exact_hashes.map(|exact| Fingerprints {
             exact,
             undated: exact,
         }));
-        let mut dated = (self.block.iter_transfers().enumerate())
-            .filter(|(_, transfer)| self.window_ms.is_some() && transfer.get_expires_at_ms() != 0)
+        let mut dated = (block.iter_transfers().enumerate())
+            .filter(|(_, transfer)| self != Self::Version1 && transfer.get_expires_at_ms() != 0)
             .peekable();
         let (mut buffer, mut group) = (Vec::new(), Vec::with_capacity(GROUP_SIZE));
         while dated.peek().is_some() {
@@ -218,118 +288,5 @@ impl Deduplicator<'_> {
             }
         }
         fingerprints
-    }
-
-    /// Returns the deadline of `transfer`, or its outcome if the block's timestamp excludes it.
-    fn check_deadline(&self, transfer: TransferRef<'_>) -> Result<u64, Outcome> {
-        let timestamp_ms = self.block.get_header().timestamp_ms;
-        let Some(window_ms) = self.window_ms else {
-            let is_valid = !transfer.is_expired_at(timestamp_ms);
-            return is_valid
-                .then_some(IndexEntry::PERMANENT)
-                .ok_or(Outcome::Expired);
-        };
-        match transfer.get_deadline_ms(window_ms) {
-            Some(deadline_ms)
-                if deadline_ms > timestamp_ms.saturating_add(window_ms)
-                    && !WindowMutation::AcceptEarly.is_enabled() =>
-            {
-                Err(Outcome::Early)
-            }
-            Some(deadline_ms)
-                if deadline_ms >= timestamp_ms || WindowMutation::AcceptExpired.is_enabled() =>
-            {
-                Ok(deadline_ms)
-            }
-            _ => Err(Outcome::Expired),
-        }
-    }
-
-    fn build_insertion(&self, key: TransferKey, fingerprints: Fingerprints) -> IndexUpdate {
-        let Header {
-            slot, timestamp_ms, ..
-        } = *self.block.get_header();
-        let compute_retention_ms =
-            |window_ms| IndexEntry::compute_retention_ms(&key, timestamp_ms, window_ms);
-        let entry = IndexEntry {
-            slot,
-            fingerprint: fingerprints.undated,
-            retain_until_ms: self
-                .window_ms
-                .map_or(IndexEntry::PERMANENT, compute_retention_ms),
-        };
-        IndexUpdate { key, entry }
-    }
-
-    /// Returns [`Deduplicated::insertions`] for known `outcomes`.
-    pub fn list_insertions(&self, outcomes: &[Outcome]) -> Vec<IndexUpdate> {
-        (self
-            .block
-            .iter_transfers()
-            .zip(self.list_fingerprints())
-            .zip(outcomes))
-        .filter(|(_, outcome)| **outcome == Outcome::Applied)
-        .map(|((transfer, fingerprints), _)| self.build_insertion(transfer.get_key(), fingerprints))
-        .collect()
-    }
-
-    /// Decides each transfer. `start_ms` is the start of the block's slot.
-    pub fn decide_outcomes<I: TransferIndex + ?Sized>(
-        &self,
-        index: &I,
-        start_ms: u64,
-    ) -> Result<Deduplicated, I::Error> {
-        let transfer_count = self.block.get_transfer_count();
-        let mut keys = Vec::<TransferKey>::with_capacity(transfer_count);
-        // The table holds only indexes into `keys`, so that it fits the CPU's cache.
-        let mut key_indexes = HashTable::<u32>::with_capacity(transfer_count);
-        let hasher = ahash::RandomState::new();
-        let assign_key_index = |transfer: TransferRef<'_>| {
-            let deadline_ms = self.check_deadline(transfer)?;
-            let key = transfer.get_key();
-            let entry = key_indexes.entry(
-                hasher.hash_one(key),
-                |index| keys[*index as usize] == key,
-                |index| hasher.hash_one(keys[*index as usize]),
-            );
-            let entry = entry.or_insert_with(|| {
-                keys.push(key);
-                keys.len() as u32 - 1
-            });
-            Ok((*entry.get() as usize, deadline_ms))
-        };
-        let candidates: Vec<_> = self.block.iter_transfers().map(assign_key_index).collect();
-        let mut entries = index.find_entries(&keys)?;
-        for entry in &mut entries {
-            entry.take_if(|entry| entry.retain_until_ms < start_ms);
-        }
-
-        let (mut insertions, mut extensions) = (Vec::with_capacity(keys.len()), Vec::new());
-        let decide_outcome = |(fingerprints, candidate)| {
-            let (key_index, deadline_ms): (usize, u64) = match candidate {
-                Ok(candidate) => candidate,
-                Err(outcome) => return outcome,
-            };
-            let Some(entry) = &mut entries[key_index] else {
-                let insertion = self.build_insertion(keys[key_index], fingerprints);
-                entries[key_index] = Some(insertion.entry);
-                insertions.push(insertion);
-                return Outcome::Applied;
-            };
-            if deadline_ms > entry.retain_until_ms && !WindowMutation::SkipExtension.is_enabled() {
-                entry.retain_until_ms = deadline_ms;
-                let (key, entry) = (keys[key_index], *entry);
-                extensions.push(IndexUpdate { key, entry });
-            }
-            entry.classify_repeat(&fingerprints)
-        };
-        let outcomes = (self.list_fingerprints().into_iter().zip(candidates))
-            .map(decide_outcome)
-            .collect();
-        Ok(Deduplicated {
-            outcomes,
-            insertions,
-            extensions,
-        })
     }
 }

@@ -4,13 +4,12 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::deduplication::Deduplicator;
 use crate::error::ensure;
 use crate::outcomes::OutcomeTree;
 use crate::{
     Block, ChainLink, ChainStep, CommitCertificate, Configuration, Error, ExecutionSummary, Hash,
-    IndexUpdate, Outcome, Parameters, Result, SlotCommitment, StepResult, TransferRef, Verifier,
-    codec,
+    IdRules, IndexEntry, IndexUpdate, Outcome, Parameters, Result, SlotCommitment, StepResult,
+    TransferRef, Verifier, codec,
 };
 
 /// The results of a version 2 slot that do not follow from its block and outcomes.
@@ -28,7 +27,7 @@ use crate::{
 pub struct ExecutionRecord {
     /// The preimage of the execution root.
     pub summary: ExecutionSummary,
-    /// One update for each repeat that raised its index entry's retention, in block order.
+    /// One update for each repeat that raised its index entry's retention, and for each imported id, in block order.
     #[borsh(
         serialize_with = "codec::write_list",
         deserialize_with = "codec::read_list"
@@ -88,20 +87,29 @@ impl FinalizedBlock {
     /// Returns what the slot wrote to the index: the applied transfers in block order, then the
     /// extensions. `parameters` are those of this or any later slot.
     pub fn list_index_updates(&self, parameters: &Parameters) -> Vec<IndexUpdate> {
-        let deduplicator = Deduplicator {
-            block: &self.block,
-            window_ms: self
-                .execution
-                .as_ref()
-                .and(parameters.deduplication_window_ms),
+        let (Some(execution), Some(window_ms)) =
+            (&self.execution, parameters.deduplication_window_ms)
+        else {
+            let fingerprints = IdRules::Version1.list_fingerprints(&self.block);
+            return IdRules::Version1.list_insertions(&self.block, &fingerprints, &self.outcomes);
         };
-        let mut updates = deduplicator.list_insertions(&self.outcomes);
-        updates.extend(
-            self.execution
-                .iter()
-                .flat_map(|execution| &execution.extensions),
-        );
-        updates
+        let rules = IdRules::Version4 { window_ms };
+        let fingerprints = rules.list_fingerprints(&self.block);
+        let list_updates = |rules: IdRules| {
+            let mut updates = rules.list_insertions(&self.block, &fingerprints, &self.outcomes);
+            updates.extend(&execution.extensions);
+            updates
+        };
+        // A block does not state its protocol version. Only permanent entries differ, and `index_hash` decides.
+        let updates = list_updates(rules);
+        let has_permanent_entry =
+            (updates.iter()).any(|update| update.entry.retain_until_ms == IndexEntry::PERMANENT);
+        let compute_hash =
+            || IndexUpdate::compute_list_hash(&updates, Some(self.block.compute_salt()));
+        match !has_permanent_entry || compute_hash() == execution.summary.index_hash {
+            true => updates,
+            false => list_updates(IdRules::Windowed { window_ms }),
+        }
     }
 
     /// Requires that `index_hash` covers [`Self::list_index_updates`]. Decoding checks every other

@@ -27,10 +27,12 @@ mod finalized_block;
 mod gap;
 mod genesis;
 pub mod governance;
+mod identity;
+mod identity_state;
 mod keys;
 mod leaders;
+mod marker;
 mod memoization;
-mod memory_ledger;
 mod merkle;
 mod multiproof;
 pub mod mutation;
@@ -59,22 +61,27 @@ pub use certificate::{
     build_checkpoint_message, build_commit_message, build_execution_message,
 };
 pub use chain::{ChainLink, ChainStep, ExecutionSummary, SlotCommitment, StepResult};
-pub use chain_state::{ChainSnapshot, ChainState, ExecutedBlock};
+pub use chain_state::{ChainSnapshot, ChainState, Decisions, ExecutedBlock};
 pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
 pub use configuration::{
     Configuration, ConfigurationContents, MemberInfo, ValidatorInfo, validate_participants,
 };
 pub use deduplication::{
-    Fingerprints, HistoryAnswer, HistoryQuery, IndexEntry, IndexUpdate, TransferIndex,
+    Fingerprints, HistoryAnswer, HistoryQuery, IdRules, IndexEntry, IndexUpdate, TransferIndex,
 };
 pub use ed25519::SecretKey;
 pub use error::{Error, Result};
 pub use finalized_block::{ExecutionRecord, FinalizedBlock};
 pub use gap::{Gap, GapContent};
 pub use genesis::Genesis;
+pub use identity::{
+    IdKind, derive_batch_marker_id, derive_migrated_marker_id, derive_progress_marker_id,
+    derive_renewal_id, make_dated_id,
+};
+pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
 pub use leaders::{FailedLeaders, LeaderSchedule};
-pub use memory_ledger::MemoryLedger;
+pub use marker::{ImportedId, Marker};
 pub use merkle::Sibling;
 pub use outcomes::{Outcome, OutcomeProof, SkippedTransfer};
 pub use parameters::Parameters;

@@ -18,6 +18,22 @@ pub enum WindowMutation {
     AttestBeforeDeadline,
     /// An absence is attested where the history is incomplete.
     AttestWithoutHistory,
+    /// A dated id is valid outside its range.
+    IgnoreIdRange,
+    /// An id that is not dated is retained only for a window.
+    ForgetPermanentId,
+    /// A member uses permanent ids before its migration.
+    AcceptUnmigrated,
+    /// A member uses ids beyond its quota.
+    IgnoreQuota,
+    /// Payments use the whole quota.
+    ReserveNothingForMarkers,
+    /// A member imports ids beyond its allowance.
+    IgnoreImportAllowance,
+    /// An import changes entries after the migration has ended.
+    ImportAfterMigration,
+    /// The absence of a whole id is attested although an earlier version may have paid it.
+    AttestUnmigratedId,
 }
 
 #[cfg(feature = "mutations")]

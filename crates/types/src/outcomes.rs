@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::ensure;
 use crate::merkle::{self, MerkleTree, TreeKind};
-use crate::{Block, Error, Hash, Result, Sibling, codec};
+use crate::{Block, Error, Hash, Result, Sibling, TransferRef, codec};
 
 /// The effect of one transfer in a block (R7).
 #[derive(
@@ -30,13 +30,34 @@ pub enum Outcome {
     Duplicate = 1,
     /// Another body with the same key took effect earlier.
     Conflict = 2,
-    /// It has no deadline, or one before the block's timestamp. This proves nothing about its key.
+    /// It has no deadline, or that or its dated id's range ends before the block's timestamp. This proves nothing about its key.
     Expired = 3,
-    /// Its deadline is more than one deduplication window after the block's timestamp.
+    /// Its deadline is more than one deduplication window after the block's timestamp, or its dated id's range starts after it.
     Early = 4,
+    /// The marker uses its id. It moves no money, so it is in no statement or total.
+    Marked = 5,
+    /// Its member has reached the quota or the import allowance. The id stays unused.
+    OverQuota = 6,
+    /// Its id is permanent, and its member has not migrated. The id stays unused.
+    Unmigrated = 7,
 }
 
 impl Outcome {
+    /// Returns the outcome with which `transfer` uses its id.
+    #[inline]
+    pub fn get_success(transfer: TransferRef<'_>) -> Self {
+        match transfer.is_marker() {
+            true => Self::Marked,
+            false => Self::Applied,
+        }
+    }
+
+    /// Returns whether the body is the first use of its id, and so has an index entry.
+    #[inline]
+    pub fn uses_id(self) -> bool {
+        matches!(self, Self::Applied | Self::Marked)
+    }
+
     /// Returns whether an index entry had the transfer's key. That entry then covers its deadline.
     pub fn is_repeat(self) -> bool {
         matches!(self, Self::Duplicate | Self::Conflict)

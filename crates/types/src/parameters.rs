@@ -8,7 +8,7 @@ use crate::Result;
 use crate::error::ensure;
 
 /// The largest integer that every JSON parser represents exactly.
-const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
+pub(crate) const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
 const HOUR_MS: u64 = 3_600_000;
 
 /// The protocol parameters of a [`crate::Configuration`].
@@ -38,6 +38,11 @@ pub struct Parameters {
     /// How long an applied id stays in the index (R7). Absent under protocol version 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deduplication_window_ms: Option<u64>,
+    /// The members' initial quota of permanent ids (I2), if a genesis of protocol version 4 states
+    /// another than the default. A stored configuration takes it from the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub permanent_id_quota: Option<u64>,
 }
 
 impl Parameters {
@@ -55,6 +60,7 @@ impl Parameters {
             window: 64,
             backup_views: 3,
             deduplication_window_ms: Some(Self::DEFAULT_DEDUPLICATION_WINDOW_MS),
+            permanent_id_quota: None,
         }
     }
 
@@ -80,6 +86,9 @@ impl Parameters {
         if let Some(window_ms) = self.deduplication_window_ms {
             bytes.extend(window_ms.to_be_bytes());
         }
+        if let Some(quota) = self.permanent_id_quota {
+            bytes.extend(quota.to_be_bytes());
+        }
         bytes
     }
 
@@ -101,6 +110,11 @@ impl Parameters {
             "deduplication_window_ms",
             self.get_deduplication_window_ms(),
             1_000..=31 * 24 * HOUR_MS,
+        )?;
+        check_range(
+            "permanent_id_quota",
+            self.permanent_id_quota.unwrap_or(0),
+            0..=MAX_JSON_INTEGER,
         )?;
         check_range("backup_views", self.backup_views.into(), 0..=64)
     }

@@ -139,7 +139,7 @@ impl Receipt {
     pub fn verify_inclusion(&self, transfer: TransferRef<'_>) -> Result<()> {
         let outcome = self.find_outcome(transfer)?;
         ensure!(
-            outcome == Outcome::Applied,
+            outcome == Outcome::get_success(transfer),
             "receipt",
             "slot {} did not apply this transfer: its outcome is {outcome:?}",
             self.header.slot

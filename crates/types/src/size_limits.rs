@@ -20,6 +20,8 @@ const MAX_VALIDATOR_BYTES: usize = 2 + 32 + 2 * 256 + 96;
 const MEMBER_BYTES: usize = 4 + 32 + 1;
 /// A member's id and statement head.
 const HEAD_BYTES: usize = 4 + 8 + 8 + 32;
+/// A member's id, counts, flag and own limits.
+const IDENTITY_BYTES: usize = 4 + 8 + 8 + 1 + 17;
 /// The links and leaders of 64 slots with 65 views each, and the failed leaders.
 const MAX_SCHEDULE_BYTES: usize = 32 << 10;
 /// A validator as a participant, with its review count, its last move, the fixed fields of its
@@ -63,7 +65,7 @@ impl MessageLimits {
         let amendment_bytes =
             Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES + member_count * MEMBER_BYTES;
         let state_bytes = MAX_SCHEDULE_BYTES
-            + member_count * (MEMBER_BYTES + HEAD_BYTES)
+            + member_count * (MEMBER_BYTES + HEAD_BYTES + IDENTITY_BYTES)
             + validator_count * (MAX_VALIDATOR_BYTES + MAX_PARTICIPANT_BYTES)
             + validator_count.pow(2) * MAX_PAIR_BYTES;
         Self {

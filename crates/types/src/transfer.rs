@@ -11,6 +11,7 @@ use bytes::Bytes;
 pub use self::encoded_body::EncodedBody;
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
+use crate::marker::{MARKER_PREFIX, Marker};
 use crate::{Error, Hash, MemberId, Result, SecretKey, Signature, build_signed_message, codec};
 
 const TRANSFER_DOMAIN: &str = "delmora/v1/transfer";
@@ -103,14 +104,37 @@ fn check_currency(currency: &[u8]) -> Result<()> {
 pub(crate) fn split_body<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
     let start = *input;
     let fixed_fields = split_prefix(input, TEXT_OFFSET, "transfer")?;
-    check_currency(&fixed_fields[CURRENCY_OFFSET..EXPIRY_OFFSET])?;
+    let is_marker = fixed_fields[CURRENCY_OFFSET] == MARKER_PREFIX;
+    if !is_marker {
+        check_currency(&fixed_fields[CURRENCY_OFFSET..EXPIRY_OFFSET])?;
+    }
     for field in &TEXT_FIELDS {
         let content = field.read_content(input)?;
         if !content.is_ascii() {
             str::from_utf8(content).map_err(|error| Error::reject_field(field.name, error))?;
         }
     }
-    Ok(&start[..start.len() - input.len()])
+    let body = &start[..start.len() - input.len()];
+    if is_marker {
+        check_marker(body)?;
+    }
+    Ok(body)
+}
+
+/// `body` has valid text fields.
+#[cold]
+fn check_marker(body: &[u8]) -> Result<()> {
+    let currency = &body[CURRENCY_OFFSET..EXPIRY_OFFSET];
+    ensure!(
+        currency.is_ascii(),
+        "currency",
+        "expected 3 ASCII characters"
+    );
+    let fields = TransferRef {
+        bytes: body,
+        membership: None,
+    };
+    Marker::from_body(&fields.to_body()).map(drop)
 }
 
 /// The fields of a transfer that its debtor signs.
@@ -124,7 +148,7 @@ pub struct TransferBody {
     pub creditor_member: MemberId,
     /// The amount in the currency's minor unit.
     pub amount_minor: u64,
-    /// Three ASCII capital letters.
+    /// Three ASCII capital letters, or the code of a [`Marker`].
     pub currency: String,
     /// The last block timestamp at which the transfer can take effect. With 0, the deadline follows
     /// from `id`, which must then be a UUIDv7.
@@ -158,7 +182,10 @@ impl TransferBody {
 
     /// Validates and encodes the fields, with spare capacity for a signature.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
-        check_currency(self.currency.as_bytes())?;
+        match self.currency.as_bytes() {
+            [MARKER_PREFIX, ..] => drop(Marker::from_body(self)?),
+            currency => check_currency(currency)?,
+        }
         let texts = [
             &self.debtor_account,
             &self.creditor_account,

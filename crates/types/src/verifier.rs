@@ -23,7 +23,7 @@ pub trait Verifier: Send + Sync {
     fn bind_configuration(&self, configuration: &Configuration) -> Arc<dyn Verifier>;
 
     /// Returns whether all signatures are valid under ZIP-215. An unknown signer, debtor or
-    /// creditor is invalid, as is a suspended debtor. An empty batch is valid.
+    /// creditor is invalid, as is a suspended debtor, and a marker before protocol version 4. An empty batch is valid.
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool;
 
     /// Returns whether `coin` is the coin for `message`.
@@ -82,7 +82,8 @@ impl GenesisVerifier {
         }
         for transfer in transfers {
             self.configuration
-                .find_member(transfer.get_creditor_member())?;
+                .find_member(transfer.get_creditor_member())
+                .filter(|_| self.configuration.can_decode(*transfer))?;
         }
         let singles = transfers.iter().filter(|item| item.membership.is_none());
         let sizes = singles.map(|item| self.transfer_prefix.len() + item.get_body().len());

@@ -4,6 +4,7 @@ mod common;
 
 use Outcome::{Applied, Conflict, Duplicate, Early, Expired};
 use common::*;
+use delmora_execution::MemoryLedger;
 use delmora_types::api::{TransferResult, TransferStatus, Verdict};
 use delmora_types::*;
 use proptest::collection::vec;

@@ -4,6 +4,7 @@
 mod common;
 
 use common::*;
+use delmora_execution::MemoryLedger;
 use delmora_types::api::{SubmitResponse, TransferResult, TransferStatus};
 use delmora_types::*;
 use serde_json::{Value, json};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
+use delmora_execution::MemoryLedger;
 use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -12,8 +13,8 @@ use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord
 use delmora_types::{
     Assertion, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare, Configuration,
     FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemberId,
-    MemoryLedger, Parameters, Sibling, SignatureSet, Slot, StatementHead, Transfer, TransferKey,
-    TransferRef, ValidatorIndex, Verifier,
+    Parameters, Sibling, SignatureSet, Slot, StatementHead, Transfer, TransferKey, TransferRef,
+    ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;

@@ -7,8 +7,9 @@ use delmora_banking::submit::{SubmitOptions, submit_rows};
 use delmora_banking::verify::{confirm_receipts, verify_receipts};
 use delmora_client::mock::Behavior;
 use delmora_client::{Lookup, sign_transfer};
+use delmora_execution::MemoryLedger;
 use delmora_types::{
-    Batch, Block, FinalizedBlock, Manifest, MemoryLedger, ReceiptBuilder, Slot, ValidatorIndex,
+    Batch, Block, FinalizedBlock, Manifest, ReceiptBuilder, Slot, ValidatorIndex,
     build_commit_message,
 };
 

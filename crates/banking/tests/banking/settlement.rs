@@ -6,9 +6,8 @@ use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_range};
 use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{ChainSource, ValidatorCheck, audit_chains, compare_validators};
 use delmora_client::mock::Behavior;
-use delmora_types::{
-    ChainStep, FinalizedBlock, IndexUpdate, MemoryLedger, Outcome, Slot, ValidatorIndex,
-};
+use delmora_execution::MemoryLedger;
+use delmora_types::{ChainStep, FinalizedBlock, IndexUpdate, Outcome, Slot, ValidatorIndex};
 
 use super::*;
 

@@ -75,6 +75,23 @@ fn describe_member(id: MemberId, baseline: &Baseline) -> String {
 
 fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
     match operation {
+        Operation::SetIdLimits {
+            id,
+            quota,
+            import_allowance,
+        } => {
+            let limits = [
+                quota.map(|quota| format!("a quota of {quota} permanent ids")),
+                import_allowance.map(|count| format!("an allowance of {count} imported ids")),
+            ];
+            let members = id.map_or("every member without its own limits".into(), |id| {
+                describe_member(id, baseline)
+            });
+            format!(
+                "Give {members} {}.",
+                Vec::from_iter(limits.into_iter().flatten()).join(" and ")
+            )
+        }
         Operation::AddMember { id, public_key } => {
             format!("Add member {id} with key {public_key}.")
         }

@@ -43,7 +43,8 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
         } => configuration
             .find_validator(*index)
             .is_none_or(|validator| validator.region == *region && validator.address == *address),
-        Operation::CancelValidatorChange => true,
+        // Neither is part of a configuration.
+        Operation::CancelValidatorChange | Operation::SetIdLimits { .. } => true,
         Operation::SetMaxBlockBytes { max_block_bytes } => {
             parameters.max_block_bytes as u64 == *max_block_bytes
         }

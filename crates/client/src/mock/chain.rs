@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use delmora_execution::MemoryLedger;
 use delmora_types::api::{TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
-    ChainProof, Checkpoint, CommitCertificate, FinalizedBlock, Manifest, MemoryLedger, Outcome,
-    ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex, View,
-    build_attestation_message, build_checkpoint_message, build_commit_message,
+    ChainProof, Checkpoint, CommitCertificate, FinalizedBlock, Manifest, Outcome, ReceiptBuilder,
+    Slot, StatementTree, Transfer, TransferKey, ValidatorIndex, View, build_attestation_message,
+    build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 

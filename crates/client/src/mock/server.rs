@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use delmora_execution::MemoryLedger;
 use delmora_types::api::{
     BlockStreamItem, ConfigurationProofPage, LookupRequest, StatementRange, Status, SubmitResponse,
     TransferResult, TransferStatus, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, Batch, ChainProof, ChainStep, FinalizedBlock, GenesisVerifier, MemberId,
-    MemoryLedger, Outcome, Slot, Transfer, ValidatorIndex, Verifier,
+    AbsenceClaim, Batch, ChainProof, ChainStep, FinalizedBlock, GenesisVerifier, MemberId, Outcome,
+    Slot, Transfer, ValidatorIndex, Verifier,
 };
 use futures_util::stream;
 use http::{Request, Response, StatusCode};

@@ -17,8 +17,8 @@ pub(super) fn iter_body_ids(batch: &Batch) -> impl Iterator<Item = BodyId> {
 /// Returns whether another copy of a body with `outcome` would change nothing.
 pub(super) fn is_decisive(outcome: Outcome) -> bool {
     match outcome {
-        Outcome::Applied | Outcome::Duplicate | Outcome::Conflict => true,
-        Outcome::Early | Outcome::Expired => false,
+        Outcome::Applied | Outcome::Marked | Outcome::Duplicate | Outcome::Conflict => true,
+        Outcome::Early | Outcome::Expired | Outcome::OverQuota | Outcome::Unmigrated => false,
     }
 }
 

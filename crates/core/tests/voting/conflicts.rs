@@ -2,8 +2,9 @@
 
 use delmora_core::message::{Status, VoteKind};
 use delmora_core::{Message, StopReason};
+use delmora_execution::MemoryLedger;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
-use delmora_types::{Block, CertifiedBlock, Manifest, MemoryLedger};
+use delmora_types::{Block, CertifiedBlock, Manifest};
 
 use crate::harness::Harness;
 use crate::peers::*;

@@ -9,7 +9,8 @@ use delmora_core::{
     Action, Config, Ingress, Input, Message, Now, Record, Rejection, Replica, Restorer, Setup,
     StopReason, SyncId, VoteRouting,
 };
-use delmora_types::{Manifest, MemoryLedger, Slot, ValidatorIndex};
+use delmora_execution::MemoryLedger;
+use delmora_types::{Manifest, Slot, ValidatorIndex};
 
 use crate::peers::*;
 

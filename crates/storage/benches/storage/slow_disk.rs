@@ -7,11 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use delmora_execution::MemoryLedger;
 use delmora_storage::{
     DataDirectory, Directory, DiskFileSystem, FileHandle, FileSystem, Ledger, LedgerOptions,
     OpenMode, ReadRequest, SyncSite, Wal, WalOptions,
 };
-use delmora_types::{CertifiedBlock, Genesis, MemoryLedger, Slot};
+use delmora_types::{CertifiedBlock, Genesis, Slot};
 use parking_lot::Mutex;
 
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body, build_genesis};

@@ -215,7 +215,7 @@ impl Ledger {
             Some(executed) if executed.block.get_block_hash() == block.get_block_hash() => {
                 Ok(executed)
             }
-            _ => state.execute_block(block, &self.shared.index),
+            _ => delmora_execution::execute_block(&state, block, &self.shared.index),
         }
     }
 

@@ -5,11 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use delmora_execution::MemoryLedger;
 use delmora_storage::{ColdStoreConfig, Ledger, LedgerOptions, LedgerReader, StorageError};
 use delmora_types::api::BlockSummary;
-use delmora_types::{
-    CertifiedBlock, FinalizedBlock, Genesis, Hash, MemoryLedger, Slot, TransferBody,
-};
+use delmora_types::{CertifiedBlock, FinalizedBlock, Genesis, Hash, Slot, TransferBody};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;

@@ -3,14 +3,14 @@
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
+use delmora_execution::MemoryLedger;
 use delmora_storage::{
     BackgroundTask, ColdStore, DataDirectory, IndexOptions, Ledger, LedgerOptions, LedgerReader,
     MemoryFileSystem, OpenMode, Result, StorageError,
 };
 use delmora_types::dealer::deal_network;
 use delmora_types::{
-    CertifiedBlock, ChainState, FinalizedBlock, GapContent, Genesis, MemoryLedger, Outcome,
-    Parameters, Slot,
+    CertifiedBlock, ChainState, FinalizedBlock, GapContent, Genesis, Outcome, Parameters, Slot,
 };
 use strum::VariantArray;
 

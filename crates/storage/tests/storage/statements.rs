@@ -2,13 +2,14 @@
 
 use std::sync::LazyLock;
 
+use delmora_execution::MemoryLedger;
 use delmora_storage::{BackgroundTask, DiskFault, Ledger, MemoryFileSystem, Result, StorageError};
 use delmora_types::api::StatementSlot;
 use delmora_types::dealer::deal_network;
 use delmora_types::governance::{Change, GovernanceRecord, Operation};
 use delmora_types::{
-    Batch, Block, EncodedBody, Manifest, MemberId, MemoryLedger, Outcome, Parameters, SecretKey,
-    Signature, Slot, TransferBody, UnsignedBundle,
+    Batch, Block, EncodedBody, Manifest, MemberId, Outcome, Parameters, SecretKey, Signature, Slot,
+    TransferBody, UnsignedBundle,
 };
 
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body};

@@ -164,6 +164,7 @@ impl Auditor {
 
 #[cfg(test)]
 mod tests {
+    use delmora_execution::MemoryLedger;
     use delmora_types::dealer::{DealtNetwork, deal_network};
     use delmora_types::*;
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Participant;
 use crate::error::ensure;
-use crate::parameters::check_range;
+use crate::identity_state::IdLimitChange;
+use crate::parameters::{MAX_JSON_INTEGER, check_range};
 use crate::{
     Configuration, ConfigurationContents, Error, Hash, MemberId, MemberInfo, Parameters, PublicKey,
     Result, Transfer, ValidatorIndex, build_signed_message, codec,
@@ -65,6 +66,16 @@ pub enum Operation {
     SetProtocolVersion {
         protocol_version: u32,
         deduplication_window_ms: Option<u64>,
+    },
+    /// From protocol version 4 on, sets the limits on permanent ids of member `id`, or without one,
+    /// of the members that have none of their own. An absent limit stays. It applies from the next slot.
+    SetIdLimits {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        id: Option<MemberId>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        quota: Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        import_allowance: Option<u64>,
     },
 }
 
@@ -182,6 +193,23 @@ impl Change {
             })
     }
 
+    pub(super) fn iter_limit_changes(&self) -> impl Iterator<Item = IdLimitChange> {
+        self.operations
+            .iter()
+            .filter_map(|operation| match *operation {
+                Operation::SetIdLimits {
+                    id,
+                    quota,
+                    import_allowance,
+                } => Some(IdLimitChange {
+                    member: id,
+                    quota,
+                    import_allowance,
+                }),
+                _ => None,
+            })
+    }
+
     /// Returns the bytes that an operator signs with its validator's key.
     pub fn build_approval_message(&self, network_id: &Hash) -> Vec<u8> {
         build_signed_message("delmora/v2/approval", &[&self.compute_hash(network_id).0])
@@ -267,6 +295,24 @@ impl Change {
                     (validator.region, validator.address) = (region, address);
                 }
                 Operation::CancelValidatorChange => {}
+                Operation::SetIdLimits {
+                    id,
+                    quota,
+                    import_allowance,
+                } => {
+                    id.map(|id| find_member(members, id)).transpose()?;
+                    ensure!(
+                        quota.or(import_allowance).is_some(),
+                        "quota",
+                        "expected it or import_allowance"
+                    );
+                    check_range("quota", quota.unwrap_or(0), 0..=MAX_JSON_INTEGER)?;
+                    check_range(
+                        "import_allowance",
+                        import_allowance.unwrap_or(0),
+                        0..=MAX_JSON_INTEGER,
+                    )?;
+                }
                 Operation::SetMaxBlockBytes { max_block_bytes } => {
                     check_range(
                         "max_block_bytes",

@@ -13,6 +13,7 @@ use super::{
     Participant, ValidatorChange,
 };
 use crate::error::ensure;
+use crate::identity_state::IdLimitChange;
 use crate::memoization::memoize_result;
 use crate::{
     Batch, Block, ChainLink, CoinSecretShare, CommitCertificate, Configuration,
@@ -79,7 +80,15 @@ impl Governance {
         }
     }
 
-    pub(crate) fn from_snapshot(genesis: &Genesis, state: Arc<GovernanceSnapshot>) -> Result<Self> {
+    pub(crate) fn from_snapshot(
+        genesis: &Genesis,
+        mut state: Arc<GovernanceSnapshot>,
+    ) -> Result<Self> {
+        if let Some(quota) = genesis.get_parameters().permanent_id_quota
+            && let Some(anchored) = &mut Arc::make_mut(&mut state).anchored
+        {
+            Arc::make_mut(anchored).parameters.permanent_id_quota = Some(quota);
+        }
         let mut configuration = match &state.anchored {
             Some(contents) => {
                 Configuration::from_contents(ConfigurationContents::clone(contents), Some(genesis))?
@@ -292,8 +301,12 @@ impl Governance {
         scheduled.slot + self.get_latest().get_parameters().window == slot
     }
 
-    /// Executes the records of `block`, which follows `parent`.
-    pub(crate) fn execute_block(&mut self, parent: &ChainLink, block: &Block) {
+    /// Executes the records of `block`, which follows `parent`, and returns their changes of the identity state.
+    pub(crate) fn execute_block(
+        &mut self,
+        parent: &ChainLink,
+        block: &Block,
+    ) -> Vec<IdLimitChange> {
         let slot = parent.slot.next();
         // A configuration is removed in its last slot, so this comes first.
         let version = self.get_configuration(slot).get_protocol_version();
@@ -311,7 +324,7 @@ impl Governance {
             .filter_map(Batch::get_record)
             .peekable();
         if records.peek().is_none() {
-            return;
+            return Vec::new();
         }
         let execute_records = || {
             let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, version);
@@ -319,12 +332,18 @@ impl Governance {
                 // G2: a record that fails is skipped.
                 let _ = executor.execute_record(record);
             }
-            executor.finish_slot()
+            (
+                std::mem::take(&mut executor.limit_changes),
+                executor.finish_slot(),
+            )
         };
         let input = (self.clone(), slot, version);
-        if let Some(governance) = memoize_result(block.get_block_hash(), &input, execute_records) {
+        let (limit_changes, governance) =
+            memoize_result(block.get_block_hash(), &input, execute_records);
+        if let Some(governance) = governance {
             *self = governance;
         }
+        limit_changes
     }
 
     fn remove_oldest_configuration(&mut self) {

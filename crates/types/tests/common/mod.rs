@@ -3,6 +3,7 @@
 
 use std::sync::LazyLock;
 
+use delmora_execution::MemoryLedger;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::*;
 

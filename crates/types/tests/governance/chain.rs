@@ -1,5 +1,6 @@
 //! A chain whose blocks the test builds and certifies.
 
+use delmora_execution::MemoryLedger;
 use delmora_types::dealer::DealtNetwork;
 use delmora_types::governance::*;
 use delmora_types::*;

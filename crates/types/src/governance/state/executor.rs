@@ -9,6 +9,7 @@ use crate::governance::record::build_suspension_message;
 use crate::governance::{
     Amendment, Change, GovernanceRecord, Operation, ValidatorAction, ValidatorChange,
 };
+use crate::identity_state::IdLimitChange;
 use crate::{
     Configuration, ConfigurationContents, Error, GenesisVerifier, PublicKey, Result, Signature,
     Slot, ValidatorIndex,
@@ -38,6 +39,7 @@ pub(super) struct Executor<'a> {
     contents: ConfigurationContents,
     reveal_count: usize,
     approval_check_count: usize,
+    pub(super) limit_changes: Vec<IdLimitChange>,
 }
 
 impl<'a> Executor<'a> {
@@ -60,6 +62,7 @@ impl<'a> Executor<'a> {
             contents,
             reveal_count: 0,
             approval_check_count: 0,
+            limit_changes: Vec::new(),
         }
     }
 
@@ -138,6 +141,12 @@ impl<'a> Executor<'a> {
             "expires_at_ms",
             "a change has it from protocol version 3 on, and version {version} is in force; propose the change again"
         );
+        // Release 0.4.0 cannot decode such a record, so it must not count among the approval checks.
+        ensure!(
+            version >= 4 || change.iter_limit_changes().next().is_none(),
+            "operations",
+            "limits on ids need protocol version 4, and version {version} is in force"
+        );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
             timestamp_ms <= expires_at_ms,
@@ -188,6 +197,7 @@ impl<'a> Executor<'a> {
             self.state.change_count,
             self.state.next_validator_index,
         ) = (contents, change.number, next_index);
+        self.limit_changes.extend(change.iter_limit_changes());
         if participants.is_some()
             || change
                 .operations

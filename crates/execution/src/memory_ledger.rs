@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 
-use crate::mutation::WindowMutation;
-use crate::{CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, TransferKey};
+use delmora_types::mutation::WindowMutation;
+use delmora_types::{CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, TransferKey};
+
+use crate::block::execute_block;
 
 /// Executes certified blocks in slot order, from slot 1.
 #[derive(Clone, Debug)]
@@ -25,7 +27,7 @@ impl MemoryLedger {
 
     /// Executes the verified block of the next slot.
     pub fn append_block(&mut self, certified: CertifiedBlock) -> FinalizedBlock {
-        let Ok(executed) = self.state.execute_block(&certified.block, &self.index);
+        let Ok(executed) = execute_block(&self.state, &certified.block, &self.index);
         let finalized = executed.to_finalized(certified.certificate);
         let updates = executed.index_updates.into_iter();
         self.index

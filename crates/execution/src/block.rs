@@ -1,0 +1,202 @@
+//! The outcomes of a block's transfers, each of which sees the effects of the earlier ones.
+
+use delmora_types::mutation::WindowMutation;
+use delmora_types::{
+    Block, ChainState, Decisions, ExecutedBlock, Fingerprints, Header, IdRules, IdentityState,
+    ImportedId, IndexEntry, IndexUpdate, Marker, Outcome, Slot, TransferIndex, TransferKey,
+    TransferRef,
+};
+use hashbrown::HashTable;
+
+use crate::decision::{check_timestamp, decide_id};
+
+/// The distinct keys that a block reads. The table holds only indexes, so that it fits the CPU's cache.
+struct KeyTable {
+    keys: Vec<TransferKey>,
+    indexes: HashTable<u32>,
+    hasher: ahash::RandomState,
+}
+
+impl KeyTable {
+    fn with_capacity(key_count: usize) -> Self {
+        Self {
+            keys: Vec::with_capacity(key_count),
+            indexes: HashTable::with_capacity(key_count),
+            hasher: ahash::RandomState::new(),
+        }
+    }
+
+    /// Returns the index of `key`, which it adds if it is new.
+    fn assign_index(&mut self, key: TransferKey) -> usize {
+        let Self {
+            keys,
+            indexes,
+            hasher,
+        } = self;
+        let entry = indexes.entry(
+            hasher.hash_one(key),
+            |index| keys[*index as usize] == key,
+            |index| hasher.hash_one(keys[*index as usize]),
+        );
+        let entry = entry.or_insert_with(|| {
+            keys.push(key);
+            keys.len() as u32 - 1
+        });
+        *entry.get() as usize
+    }
+}
+
+/// The effects of a block's transfers so far.
+struct Executor<'a> {
+    rules: IdRules,
+    header: &'a Header,
+    identity: Option<IdentityState>,
+    table: KeyTable,
+    /// The entry that counts for each key of `table`.
+    entries: Vec<Option<IndexEntry>>,
+    extensions: Vec<IndexUpdate>,
+}
+
+impl Executor<'_> {
+    /// `last_ms` is the last timestamp at which `transfer` is valid.
+    fn execute_transfer(
+        &mut self,
+        transfer: TransferRef<'_>,
+        fingerprints: Fingerprints,
+        (key_index, last_ms): (usize, u64),
+    ) -> Outcome {
+        let (key, entry) = (transfer.get_key(), self.entries[key_index]);
+        let outcome = decide_id(self.identity.as_ref(), transfer, entry.as_ref(), || {
+            fingerprints
+        });
+        if outcome.uses_id() {
+            let imported = match transfer.get_marker() {
+                Some(Marker::Import(imports)) => self.list_imported_entries(key, &imports),
+                _ => Some(Vec::new()),
+            };
+            let Some(imported) = imported else {
+                return Outcome::OverQuota;
+            };
+            self.entries[key_index] =
+                Some(self.rules.build_entry(&key, self.header, &fingerprints));
+            (imported.into_iter()).for_each(|(index, entry)| self.extend_entry(index, entry));
+        } else if let Some(entry) = entry
+            && last_ms > entry.retain_until_ms
+            && !WindowMutation::SkipExtension.is_enabled()
+        {
+            // Otherwise the same bytes could take effect once the entry has ended.
+            self.extend_entry(
+                key_index,
+                IndexEntry {
+                    retain_until_ms: last_ms,
+                    ..entry
+                },
+            );
+        }
+        if let Some(identity) = &mut self.identity {
+            identity.record_outcome(transfer, outcome);
+        }
+        outcome
+    }
+
+    fn extend_entry(&mut self, key_index: usize, entry: IndexEntry) {
+        let extension = IndexUpdate {
+            key: self.table.keys[key_index],
+            entry,
+        };
+        self.entries[key_index] = Some(entry);
+        if let Some(identity) = &mut self.identity {
+            identity.record_extension(&extension);
+        }
+        self.extensions.push(extension);
+    }
+
+    /// Returns the entries that the import `marker_key` changes, in order and each with the index
+    /// of its key, or `None` if they exceed the member's allowance.
+    fn list_imported_entries(
+        &mut self,
+        marker_key: TransferKey,
+        imports: &[ImportedId],
+    ) -> Option<Vec<(usize, IndexEntry)>> {
+        let (identity, member) = (self.identity.as_ref()?, marker_key.debtor_member);
+        let mut changed = Vec::<(usize, IndexEntry)>::new();
+        if identity.get_member(member).is_migrated
+            && !WindowMutation::ImportAfterMigration.is_enabled()
+        {
+            return Some(changed);
+        }
+        let is_valid = |import: &&ImportedId| {
+            (Slot(1)..identity.first_slot).contains(&import.slot) && import.id != marker_key.id
+        };
+        for &ImportedId {
+            id,
+            slot,
+            fingerprint,
+        } in imports.iter().filter(is_valid)
+        {
+            let key_index = self.table.assign_index(TransferKey { id, ..marker_key });
+            let earlier = changed.iter().rfind(|(index, _)| *index == key_index);
+            let current = earlier.map(|(_, entry)| *entry).or(self.entries[key_index]);
+            // The later use answers for the id, so the order of imports does not matter.
+            let (slot, fingerprint) = (current.filter(|current| current.slot >= slot))
+                .map_or((slot, fingerprint), |current| {
+                    (current.slot, current.fingerprint)
+                });
+            let entry = IndexEntry {
+                slot,
+                fingerprint,
+                retain_until_ms: IndexEntry::PERMANENT,
+            };
+            if current != Some(entry) {
+                changed.push((key_index, entry));
+            }
+        }
+        let count = identity.get_member(member).import_count + changed.len() as u64;
+        let is_allowed =
+            changed.is_empty() || count <= identity.get_limits(member).import_allowance;
+        (is_allowed || WindowMutation::IgnoreImportAllowance.is_enabled()).then_some(changed)
+    }
+}
+
+/// Executes the valid `block` of the slot after `state`, and changes nothing. `index` must reflect
+/// exactly the slots through that of `state`.
+pub fn execute_block<I: TransferIndex + ?Sized>(
+    state: &ChainState,
+    block: &Block,
+    index: &I,
+) -> Result<ExecutedBlock, I::Error> {
+    state.apply_block(block, |rules, fingerprints| {
+        let header = block.get_header();
+        let mut table = KeyTable::with_capacity(block.get_transfer_count());
+        let candidates = Vec::from_iter(block.iter_transfers().map(|transfer| {
+            let last_ms = check_timestamp(rules, transfer, header.timestamp_ms)?;
+            if transfer.is_marker() {
+                (transfer.iter_index_keys()).for_each(|key| _ = table.assign_index(key));
+            }
+            Ok((table.assign_index(transfer.get_key()), last_ms))
+        }));
+        let (mut entries, start_ms) = (index.find_entries(&table.keys)?, state.get_next_start_ms());
+        for entry in &mut entries {
+            entry.take_if(|entry| entry.retain_until_ms < start_ms);
+        }
+        let mut executor = Executor {
+            rules,
+            header,
+            identity: state.get_identity().cloned(),
+            table,
+            entries,
+            extensions: Vec::new(),
+        };
+        let transfers = block.iter_transfers().zip(fingerprints).zip(candidates);
+        let outcomes = Vec::from_iter(transfers.map(|((transfer, fingerprints), candidate)| {
+            candidate.map_or_else(
+                |outcome| outcome,
+                |candidate| executor.execute_transfer(transfer, *fingerprints, candidate),
+            )
+        }));
+        Ok(Decisions {
+            outcomes,
+            extensions: executor.extensions,
+        })
+    })
+}

@@ -1,0 +1,266 @@
+//! What protocol version 4 adds to the replicated state: the members' use of permanent ids, and
+//! the head of the permanent log (I2, I6).
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Block, ChainLink, Hash, IdKind, IndexEntry, IndexUpdate, Marker, MemberId, Outcome, Parameters,
+    Slot, StatementTree, TransferRef, codec,
+};
+
+/// Precedes the state in a snapshot. It differs from the salt's marker and from any list's length.
+const SNAPSHOT_MARKER: [u8; 4] = [0xff, 0xff, 0xff, 0xfe];
+
+/// The governed limits of one member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IdLimits {
+    /// The limit on [`MemberIdentity::count`].
+    pub quota: u64,
+    /// The limit on [`MemberIdentity::import_count`].
+    pub import_allowance: u64,
+}
+
+impl IdLimits {
+    /// The limits until the genesis or a change sets others.
+    pub const DEFAULT: Self = Self {
+        quota: 32_000_000,
+        import_allowance: 32_000_000,
+    };
+
+    /// Returns the count at which payments stop. The rest of the quota is left for markers.
+    pub fn get_payment_limit(&self) -> u64 {
+        self.quota - self.quota / 8
+    }
+}
+
+/// New limits of `member`, or without one, of the members that have none of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct IdLimitChange {
+    pub member: Option<MemberId>,
+    pub quota: Option<u64>,
+    pub import_allowance: Option<u64>,
+}
+
+/// One member's use of ids that are not dated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberIdentity {
+    /// The ids that it has used in protocol version 4.
+    pub count: u64,
+    /// The index entries that its imports have written.
+    pub import_count: u64,
+    /// Whether every id that it paid before version 4 is permanent.
+    pub is_migrated: bool,
+    own_limits: Option<IdLimits>,
+}
+
+impl MemberIdentity {
+    const NEW: Self = Self {
+        count: 0,
+        import_count: 0,
+        is_migrated: true,
+        own_limits: None,
+    };
+}
+
+/// The permanent index updates of one slot that has any.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PermanentRecord {
+    /// The log before this record.
+    pub previous: PermanentLog,
+    /// The slot that wrote `updates`.
+    pub slot: Slot,
+    /// In the order of the slot's index updates.
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    pub updates: Vec<IndexUpdate>,
+}
+
+impl PermanentRecord {
+    /// Returns the record of a `slot` of protocol version 4 with `index_updates`, if it has one.
+    pub fn new(previous: PermanentLog, slot: Slot, index_updates: &[IndexUpdate]) -> Option<Self> {
+        let is_permanent =
+            |update: &&IndexUpdate| update.entry.retain_until_ms == IndexEntry::PERMANENT;
+        let updates = Vec::from_iter(index_updates.iter().filter(is_permanent).copied());
+        (!updates.is_empty()).then_some(Self {
+            previous,
+            slot,
+            updates,
+        })
+    }
+
+    /// Returns the log that ends with this record. A match with a proved log proves `previous` too.
+    pub fn compute_log(&self) -> PermanentLog {
+        PermanentLog {
+            head: Hash::compute_in_domain(
+                "delmora/v4/permanent-log",
+                &[&codec::encode_value(self)],
+            ),
+            last_slot: self.slot,
+            record_count: self.previous.record_count.saturating_add(1),
+            entry_count: (self.previous.entry_count).saturating_add(self.updates.len() as u64),
+        }
+    }
+}
+
+/// A commitment to all [`PermanentRecord`]s through one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PermanentLog {
+    /// The hash of the last record.
+    pub head: Hash,
+    /// The slot of the last record.
+    pub last_slot: Slot,
+    /// The number of records.
+    pub record_count: u64,
+    /// The number of updates in them.
+    pub entry_count: u64,
+}
+
+impl PermanentLog {
+    /// The log without records.
+    pub const EMPTY: Self = Self {
+        head: Hash([0; 32]),
+        last_slot: Slot(0),
+        record_count: 0,
+        entry_count: 0,
+    };
+}
+
+/// The state that decides permanent ids. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IdentityState {
+    /// The first slot of protocol version 4.
+    pub first_slot: Slot,
+    /// No block of an earlier version is stamped above this time.
+    pub switch_ms: u64,
+    /// The limits of the members that have none of their own.
+    pub default_limits: IdLimits,
+    /// The permanent log.
+    pub log: PermanentLog,
+    /// An absent member is [`MemberIdentity::NEW`].
+    members: Arc<BTreeMap<MemberId, MemberIdentity>>,
+}
+
+impl IdentityState {
+    /// Returns the state before the first slot of version 4, which follows `link`. A member with an
+    /// empty statement has nothing to import.
+    pub(crate) fn new(
+        link: ChainLink,
+        statements: &StatementTree,
+        parameters: &Parameters,
+    ) -> Self {
+        let unmigrated = MemberIdentity {
+            is_migrated: false,
+            ..MemberIdentity::NEW
+        };
+        let active = (statements.get_heads().iter()).filter(|(_, head)| head.count > 0);
+        Self {
+            first_slot: link.slot.next(),
+            switch_ms: link.window_start_ms,
+            default_limits: IdLimits {
+                quota: parameters
+                    .permanent_id_quota
+                    .unwrap_or(IdLimits::DEFAULT.quota),
+                ..IdLimits::DEFAULT
+            },
+            log: PermanentLog::EMPTY,
+            members: Arc::new(active.map(|(member, _)| (*member, unmigrated)).collect()),
+        }
+    }
+
+    /// Returns the counts of `member`.
+    pub fn get_member(&self, member: MemberId) -> MemberIdentity {
+        *self.members.get(&member).unwrap_or(&MemberIdentity::NEW)
+    }
+
+    /// Returns the limits of `member`.
+    pub fn get_limits(&self, member: MemberId) -> IdLimits {
+        (self.get_member(member).own_limits).unwrap_or(self.default_limits)
+    }
+
+    fn get_member_mut(&mut self, member: MemberId) -> &mut MemberIdentity {
+        (Arc::make_mut(&mut self.members).entry(member)).or_insert(MemberIdentity::NEW)
+    }
+
+    /// Counts `transfer`, which had `outcome`.
+    #[inline]
+    pub fn record_outcome(&mut self, transfer: TransferRef<'_>, outcome: Outcome) {
+        let key = transfer.get_key();
+        if outcome.uses_id() && key.get_kind() != IdKind::Dated {
+            self.get_member_mut(key.debtor_member).count += 1;
+        }
+        // Another body under this marker's fixed id must not prevent the migration for ever.
+        if matches!(outcome, Outcome::Marked | Outcome::Conflict)
+            && transfer.get_marker() == Some(Marker::Migrated)
+        {
+            self.get_member_mut(key.debtor_member).is_migrated = true;
+        }
+    }
+
+    /// Counts `extension` if an import has caused it.
+    pub fn record_extension(&mut self, extension: &IndexUpdate) {
+        if extension.entry.retain_until_ms == IndexEntry::PERMANENT {
+            self.get_member_mut(extension.key.debtor_member)
+                .import_count += 1;
+        }
+    }
+
+    /// Adds a block's results, and returns its record of the permanent log.
+    pub(crate) fn append_block(
+        &mut self,
+        block: &Block,
+        outcomes: &[Outcome],
+        extensions: &[IndexUpdate],
+        index_updates: &[IndexUpdate],
+    ) -> Option<PermanentRecord> {
+        for (transfer, outcome) in block.iter_transfers().zip(outcomes) {
+            self.record_outcome(transfer, *outcome);
+        }
+        extensions
+            .iter()
+            .for_each(|extension| self.record_extension(extension));
+        let record = PermanentRecord::new(self.log, block.get_header().slot, index_updates)?;
+        self.log = record.compute_log();
+        Some(record)
+    }
+
+    pub(crate) fn apply_change(&mut self, change: IdLimitChange) {
+        let current = (change.member).map_or(self.default_limits, |member| self.get_limits(member));
+        let limits = IdLimits {
+            quota: change.quota.unwrap_or(current.quota),
+            import_allowance: change.import_allowance.unwrap_or(current.import_allowance),
+        };
+        match change.member {
+            Some(member) => self.get_member_mut(member).own_limits = Some(limits),
+            None => self.default_limits = limits,
+        }
+    }
+
+    /// Returns what `schedule_hash` covers. `salt_seed` keeps members from testing guesses about the counts.
+    pub(crate) fn compute_hash(&self, salt_seed: Option<Hash>) -> Hash {
+        Hash::compute_in_domain(
+            "delmora/v4/identity",
+            &[&codec::encode_value(&(salt_seed, self))],
+        )
+    }
+
+    /// Writes `state` ahead of the rest of a snapshot. `None` takes no bytes, as in protocol version 3.
+    pub(crate) fn write_prefix<W: Write>(state: Option<&Self>, writer: &mut W) -> io::Result<()> {
+        state.map_or(Ok(()), |state| (SNAPSHOT_MARKER, state).serialize(writer))
+    }
+
+    /// Reads what [`Self::write_prefix`] wrote. The returned reader continues with the rest.
+    pub(crate) fn read_prefix<R: Read>(reader: &mut R) -> io::Result<(Option<Self>, impl Read)> {
+        let (mut state, mut start) = (None, <[u8; 4]>::deserialize_reader(reader)?);
+        if start == SNAPSHOT_MARKER {
+            state = Some(Self::deserialize_reader(reader)?);
+            start = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok((state, io::Cursor::new(start).chain(reader)))
+    }
+}
