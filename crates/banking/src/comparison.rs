@@ -5,26 +5,25 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_client::Payment;
+use delmora_types::api::Verdict;
 use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile};
 use crate::network::Network;
-use crate::renewal_record::RenewalRecord;
 use crate::text::escape_cell;
 use crate::text::normalize_line_endings;
 
 /// Yields each of `columns` that differs, with its value in the file and in the ledger.
 ///
-/// The expiry is no part of a payment, and text equals its form in a CSV export.
+/// An attempt has its own expiry, a renewal may have a derived id, and text equals its form in a CSV export.
 pub(crate) fn iter_differences<'a>(
     columns: impl Iterator<Item = Column>,
     in_file: TransferRef<'a>,
     in_ledger: TransferRef<'a>,
 ) -> impl Iterator<Item = (Column, Cow<'a, str>, Cow<'a, str>)> {
     columns
-        .filter(|column| *column != Column::ExpiresAtMs)
+        .filter(|column| !matches!(column, Column::ExpiresAtMs | Column::Id))
         .map(move |column| {
             (
                 column,
@@ -58,9 +57,10 @@ pub struct Comparison<'a> {
     includes_incoming: bool,
     /// A column that the file lacks is not compared.
     columns: Vec<Column>,
-    unmatched_rows: HashMap<TransferKey, Vec<(&'a Row, Payment)>>,
+    /// A matched row is removed.
+    rows: Vec<Option<&'a Row>>,
+    indices_by_key: HashMap<TransferKey, Vec<usize>>,
     parameters: Parameters,
-    last_version_1_slot: Slot,
     writer: csv::Writer<&'a mut dyn Write>,
     counts: ComparisonCounts,
 }
@@ -92,20 +92,19 @@ impl<'a> Comparison<'a> {
         let columns = Column::iter_body_fields()
             .filter(|column| *column == Column::AmountMinor || file.columns.contains(column))
             .collect();
-        let mut renewals = RenewalRecord::open(network)?;
-        let mut unmatched_rows = HashMap::new();
-        for row in &file.rows {
-            (unmatched_rows.entry(row.get_key()))
-                .or_insert_with(|| Vec::with_capacity(1))
-                .push((row, renewals.build_payment(row)?));
+        let mut indices_by_key = HashMap::new();
+        for (index, row) in file.rows.iter().enumerate() {
+            for key in row.iter_keys() {
+                (indices_by_key.entry(key)).or_insert_with(|| Vec::with_capacity(1)).push(index);
+            }
         }
         Ok(Self {
             member,
             includes_incoming,
             columns,
-            unmatched_rows,
+            rows: file.rows.iter().map(Some).collect(),
+            indices_by_key,
             parameters: network.get_configuration().get_parameters().clone(),
-            last_version_1_slot: network.get_configuration().get_last_version_1_slot(),
             writer,
             counts: ComparisonCounts::default(),
         })
@@ -113,29 +112,20 @@ impl<'a> Comparison<'a> {
 
     /// Returns whether `member` is the debtor or the creditor of every row.
     pub(crate) fn is_within_statement(&self, member: MemberId) -> bool {
-        self.unmatched_rows
-            .values()
-            .flatten()
-            .all(|(row, _)| row.has_party(member))
+        self.rows.iter().flatten().all(|row| row.has_party(member))
     }
 
-    /// Of several rows that name `transfer`, it takes the one with its expiry, or else the first.
-    fn take_matching_row(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Option<&'a Row> {
-        let rows = self.unmatched_rows.get_mut(&transfer.get_key())?;
-        let names_transfer = match slot <= self.last_version_1_slot {
-            true => Payment::names_version_1_transfer,
-            false => Payment::names_transfer,
-        };
-        let (index, _) = (rows.iter().enumerate())
-            .filter(|(_, (_, payment))| names_transfer(payment, transfer, &self.parameters))
-            .min_by_key(|(_, (row, _))| {
-                row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
-            })?;
-        Some(rows.remove(index).0)
+    /// Of several rows that `transfer` can have paid, it takes the one with its expiry, or else the first.
+    fn take_matching_row(&mut self, timestamp_ms: u64, transfer: TransferRef<'_>) -> Option<&'a Row> {
+        let (index, _) = (self.indices_by_key.get(&transfer.get_key())?.iter())
+            .filter_map(|index| Some((*index, self.rows[*index]?)))
+            .filter(|(_, row)| row.classify_id_use(transfer, timestamp_ms, &self.parameters) == Verdict::Finalized)
+            .min_by_key(|(_, row)| row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms())?;
+        self.rows[index].take()
     }
 
-    pub(crate) fn add_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
-        let Some(row) = self.take_matching_row(slot, transfer) else {
+    pub(crate) fn add_transfer(&mut self, (slot, timestamp_ms): (Slot, u64), transfer: TransferRef<'_>) -> Result<()> {
+        let Some(row) = self.take_matching_row(timestamp_ms, transfer) else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {
@@ -168,12 +158,7 @@ impl<'a> Comparison<'a> {
     }
 
     pub(crate) fn finish(mut self) -> Result<ComparisonCounts> {
-        let mut missing_rows: Vec<_> = std::mem::take(&mut self.unmatched_rows)
-            .into_values()
-            .flatten()
-            .map(|(row, _)| row)
-            .collect();
-        missing_rows.sort_unstable_by_key(|row| row.line);
+        let missing_rows = Vec::from_iter(self.rows.drain(..).flatten());
         self.counts.missing = missing_rows.len() as u64;
         for row in missing_rows {
             self.write_difference(

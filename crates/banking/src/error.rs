@@ -12,6 +12,14 @@ impl OutcomeOpen {
     pub fn before_sending() -> Self {
         Self("nothing was sent by this run".into())
     }
+
+    /// Marks `error` unless it is [`InvalidInput`] or marked: an earlier run may have sent the rows.
+    pub fn mark_error(self, error: anyhow::Error) -> anyhow::Error {
+        match error.is::<InvalidInput>() || error.is::<Self>() {
+            true => error,
+            false => error.context(self),
+        }
+    }
 }
 
 impl std::fmt::Display for OutcomeOpen {

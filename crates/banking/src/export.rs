@@ -96,7 +96,7 @@ pub struct Coverage {
     pub block_count: u64,
     /// The number of transfers that take effect.
     pub applied_count: u64,
-    /// The number of duplicate, conflicting and expired transfers.
+    /// The number of other transfers. Markers are in neither count.
     pub skipped_count: u64,
     /// Set if only this member's statement was read, which has no blocks or skipped transfers.
     pub member: Option<MemberId>,
@@ -107,15 +107,14 @@ pub struct Coverage {
 impl Coverage {
     pub(crate) fn add_block(&mut self, block: &FinalizedBlock) {
         let slot = block.link.slot;
-        let applied_count = block
-            .outcomes
-            .iter()
-            .filter(|outcome| **outcome == Outcome::Applied)
+        let applied_count = (block.outcomes.iter()).filter(|outcome| **outcome == Outcome::Applied).count();
+        let skipped_count = (block.iter_outcomes())
+            .filter(|(transfer, outcome)| *outcome != Outcome::Applied && !transfer.is_marker())
             .count();
         self.slots = Some((self.slots.map_or(slot, |(first_slot, _)| first_slot), slot));
         self.block_count += 1;
         self.applied_count += applied_count as u64;
-        self.skipped_count += (block.outcomes.len() - applied_count) as u64;
+        self.skipped_count += skipped_count as u64;
     }
 }
 

@@ -24,6 +24,7 @@ pub use self::column::Column;
 pub(crate) use self::content_id::iter_content_ids;
 pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;
+pub(crate) use self::date::compute_horizon_ms;
 pub use self::options::InputOptions;
 pub use self::row::{Row, TransferFile};
 use crate::error::InvalidInput;
@@ -106,15 +107,18 @@ impl TransferFile {
             csv_file::read_rows(&text, collector)
         })?;
         control::check_totals(&file.rows, options)?;
-        if !options.is_lookup
-            && let Some(row) = file.rows.iter().find(|row| row.date_ms.is_none())
-        {
-            bail!(
-                "line {} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat: with the same date, no row is paid twice",
-                row.line
-            );
-        }
         Ok(file)
+    }
+
+    /// Refuses a file with a row that has no date, and so cannot be submitted.
+    pub fn require_dates(self) -> Result<Self> {
+        match self.rows.iter().find(|row| row.date_ms.is_none()) {
+            None => Ok(self),
+            Some(row) => bail!(InvalidInput(format!(
+                "line {} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat",
+                row.line
+            ))),
+        }
     }
 
     /// Validates one transfer that is given as column values, such as command line arguments.

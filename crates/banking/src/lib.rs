@@ -5,11 +5,9 @@
 
 pub mod amount;
 mod anchors;
-mod batch_record;
-mod batch_search;
+mod batch;
 mod carried_proofs;
 mod comparison;
-mod date_record;
 pub mod error;
 pub mod export;
 pub mod input;
@@ -20,10 +18,8 @@ pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
 pub mod reference;
-pub mod renewal_record;
 pub mod results;
-mod selection;
-mod state_file;
+pub mod row_result;
 pub mod statement;
 pub mod status;
 pub mod submit;

@@ -28,7 +28,7 @@ pub struct Network {
     pub client_config: ClientConfig,
     /// The available signing keys. The first belongs to the default member.
     pub member_keys: Vec<MemberKey>,
-    /// Where the commands keep what they remember between runs.
+    /// Where the proved configurations are cached.
     pub state_directory: PathBuf,
 }
 
@@ -138,10 +138,6 @@ impl Network {
 
     /// Starts a client on the current tokio runtime.
     pub fn start_client(&self) -> Result<Client> {
-        self.start_client_with(self.client_config.clone())
-    }
-
-    pub(crate) fn start_client_with(&self, config: ClientConfig) -> Result<Client> {
-        Ok(Client::new(config, self.verifier.clone())?)
+        Ok(Client::new(self.client_config.clone(), self.verifier.clone())?)
     }
 }

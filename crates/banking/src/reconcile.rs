@@ -132,9 +132,9 @@ pub struct Reconciliation {
     pub comparison: Option<ComparisonCounts>,
 }
 
-/// Adds the applied `transfers` of one slot to `positions` and `comparison`.
+/// Adds the applied `transfers` of one slot and timestamp to `positions` and `comparison`.
 fn add_slot<'a>(
-    slot: Slot,
+    slot_and_time: (Slot, u64),
     transfers: impl Iterator<Item = TransferRef<'a>>,
     positions: &mut Positions,
     comparison: &mut Option<Comparison<'_>>,
@@ -142,7 +142,7 @@ fn add_slot<'a>(
     for transfer in transfers {
         positions.add_transfer(transfer);
         if let Some(comparison) = comparison {
-            comparison.add_transfer(slot, transfer)?;
+            comparison.add_transfer(slot_and_time, transfer)?;
         }
     }
     Ok(())
@@ -181,7 +181,7 @@ pub async fn reconcile_range(
         let applied = block
             .iter_outcomes()
             .filter_map(|(transfer, outcome)| (outcome == Outcome::Applied).then_some(transfer));
-        add_slot(header.slot, applied, &mut positions, &mut comparison)?;
+        add_slot((header.slot, header.timestamp_ms), applied, &mut positions, &mut comparison)?;
     }
     Ok(Reconciliation {
         coverage,
@@ -230,7 +230,7 @@ pub async fn reconcile_member(
         for slot in reader.select_slots(&part) {
             let transfers = list_unsigned_transfers(slot);
             add_slot(
-                slot.slot,
+                (slot.slot, slot.timestamp_ms),
                 transfers.iter().map(Transfer::as_ref),
                 &mut positions,
                 &mut comparison,

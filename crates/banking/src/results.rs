@@ -1,18 +1,16 @@
-//! Per-row results of `transfer submit` and `transfer status`.
+//! The result files and the summary of `transfer submit`, `status` and `cancel`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::Finality;
-use delmora_types::{Receipt, Slot, Transfer, TransferKey, TransferRef};
+use delmora_types::{Slot, TransferKey};
 use indicatif::ProgressBar;
 use uuid::Uuid;
 
-use crate::amount::describe_amount;
 use crate::error::InvalidInput;
-use crate::input::Row;
+use crate::row_result::{RowResult, RowStatus, Subject, describe_key};
 use crate::network::Network;
 use crate::output::{OutputFile, OutputKind, create_progress_bar};
 use crate::receipt_file::ReceiptAppender;
@@ -24,110 +22,12 @@ const RESULTS_OUTPUT: OutputKind = OutputKind {
     is_evidence: false,
 };
 
-/// The state of one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RowStatus {
-    /// A verified receipt proves the row.
-    Finalized,
-    /// As `Finalized`, in a slot that was final before this submission began.
-    AlreadyFinalized,
-    /// An equal transfer with this id took effect under an earlier date, and the row did not.
-    PaidBeforeDate,
-    /// The same under a later date that is not a recorded renewal of the row.
-    PaidAfterDate,
-    /// The id took effect with other content under another date, and the row was not sent.
-    IdInUse,
-    /// The id is finalized with other content, and the row never takes effect.
-    Conflict,
-    /// The transfer can no longer take effect.
-    Expired,
-    /// The transfer is invalid.
-    Rejected,
-    /// The transfer was sent and may still take effect.
-    Pending,
-    /// The validators have no record of the id. That is no proof, and the row may still take effect.
-    Unknown,
-    /// No validator can tell whether the transfer took effect.
-    Indeterminate,
-    /// This run did not send the row. Another run may have.
-    NotSent,
-}
-
-impl RowStatus {
-    /// Returns the name in result files.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Finalized => "finalized",
-            Self::AlreadyFinalized => "already_finalized",
-            Self::PaidBeforeDate => "paid_before_date",
-            Self::PaidAfterDate => "paid_after_date",
-            Self::IdInUse => "id_in_use",
-            Self::Conflict => "conflict",
-            Self::Expired => "expired",
-            Self::Rejected => "rejected",
-            Self::Pending => "pending",
-            Self::Unknown => "unknown",
-            Self::Indeterminate => "indeterminate",
-            Self::NotSent => "not_sent",
-        }
-    }
-
-    pub(crate) fn is_finalized(self) -> bool {
-        matches!(self, Self::Finalized | Self::AlreadyFinalized)
-    }
-}
-
-pub(crate) fn describe_key(key: TransferKey) -> String {
-    format!(
-        "transfer {} of member {}",
-        Uuid::from_bytes(key.id),
-        key.debtor_member
-    )
-}
-
-pub(crate) fn describe_content(transfer: TransferRef<'_>) -> String {
-    format!(
-        "{} to member {}, account {:?}, remittance {:?}",
-        describe_amount(transfer.get_amount_minor().into(), transfer.get_currency()),
-        transfer.get_creditor_member(),
-        transfer.get_creditor_account(),
-        transfer.get_remittance()
-    )
-}
-
-pub(crate) struct RowResult {
-    pub status: RowStatus,
-    pub slot: Option<Slot>,
-    pub reason: String,
-    pub proof: Option<(Transfer, Receipt)>,
-}
-
-impl RowResult {
-    pub fn new(status: RowStatus, reason: impl Into<String>) -> Self {
-        Self {
-            status,
-            slot: None,
-            reason: reason.into(),
-            proof: None,
-        }
-    }
-
-    pub fn from_finality(status: RowStatus, transfer: Transfer, finality: Finality) -> Self {
-        Self {
-            status,
-            slot: Some(finality.slot),
-            reason: String::new(),
-            proof: Some((transfer, finality.receipt)),
-        }
-    }
-}
-
 /// The optional result files.
 #[derive(Clone, Debug, Default)]
 pub struct ResultPaths {
     /// CSV with one line per row.
     pub results: Option<PathBuf>,
-    /// JSON Lines with the transfer and receipt of each finalized row. An existing file is extended.
+    /// JSON Lines with the transfer and receipt of each finalized or cancelled row. An existing file is extended.
     pub receipts: Option<PathBuf>,
 }
 
@@ -136,18 +36,21 @@ pub struct ResultPaths {
 pub struct Summary {
     /// The number of rows in each state.
     pub counts: BTreeMap<RowStatus, u64>,
-    /// Descriptions of the first rows that are not finalized, or of the only row.
+    /// Descriptions of the first rows that did not succeed, or of the only row.
     pub details: Vec<String>,
     /// The slots for [`crate::receipt_file::anchor_receipts`].
     pub unanchored_slots: BTreeSet<Slot>,
 }
 
 impl Summary {
-    /// Returns whether a row may still be paid, so that the command has to be run again.
+    /// Returns whether a row may still be paid.
     pub fn has_open_rows(&self) -> bool {
-        use RowStatus::*;
-        (self.counts.keys())
-            .any(|status| matches!(status, Pending | Unknown | Indeterminate | NotSent))
+        self.counts.keys().any(|status| !status.is_final())
+    }
+
+    /// Returns the number of rows that no cancel marker has used.
+    pub fn count_uncancelled(&self) -> u64 {
+        self.counts.values().sum::<u64>() - self.counts.get(&RowStatus::Cancelled).unwrap_or(&0)
     }
 
     /// Returns the number of rows that no receipt proves.
@@ -164,11 +67,12 @@ impl std::fmt::Display for Summary {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let mut lines = self.details.clone();
         if self.counts.values().sum::<u64>() > 1 {
-            lines.extend(
-                self.counts
-                    .iter()
-                    .map(|(status, count)| format!("{}: {count}", status.get_name())),
-            );
+            // Two statuses have the name `expired`.
+            let counts = Vec::from_iter(self.counts.iter().map(|(status, count)| (status.get_name(), count)));
+            for group in counts.chunk_by(|left, right| left.0 == right.0) {
+                let count: u64 = group.iter().map(|(_, count)| *count).sum();
+                lines.push(format!("{}: {count}", group[0].0));
+            }
         }
         formatter.write_str(&lines.join("\n"))
     }
@@ -248,17 +152,8 @@ impl ResultWriter {
         })
     }
 
-    pub(crate) fn write_row(&mut self, row: &Row, result: RowResult) -> Result<()> {
-        self.write_result(row.line, &row.reference, row.get_key(), result)
-    }
-
-    pub(crate) fn write_result(
-        &mut self,
-        line: u64,
-        reference: &str,
-        key: TransferKey,
-        result: RowResult,
-    ) -> Result<()> {
+    pub(crate) fn write_result(&mut self, subject: Subject<'_>, result: RowResult) -> Result<()> {
+        let (line, reference, key) = subject.get_label();
         let RowResult {
             status,
             slot,
@@ -280,7 +175,8 @@ impl ResultWriter {
         Ok(())
     }
 
-    pub(crate) fn finish(mut self) -> Result<Summary> {
+    /// The summary describes the rows whose status fails `is_success`.
+    pub(crate) fn finish(mut self, is_success: fn(RowStatus) -> bool) -> Result<Summary> {
         let unanchored_slots = self.receipts.map(ReceiptAppender::sync_file).transpose()?;
         self.records.sort_unstable_by_key(|record| record.line);
         let mut results_file = create_results_file(self.results_path.as_deref())?;
@@ -318,7 +214,7 @@ impl ResultWriter {
             records => {
                 // The rows that stopped a run come before those that it did not send.
                 let (unsent, others): (Vec<_>, Vec<_>) = (records.iter())
-                    .filter(|record| !record.status.is_finalized())
+                    .filter(|record| !is_success(record.status))
                     .partition(|record| record.status == RowStatus::NotSent);
                 (others.into_iter().chain(unsent))
                     .take(MAX_LISTED_ROW_COUNT)

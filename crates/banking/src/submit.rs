@@ -1,32 +1,32 @@
-//! Signs and submits the rows of a transfer file.
+//! Signs and submits the rows of a transfer file, their cancellations, and a member's migration.
 
-mod options;
-
-use std::collections::{BTreeMap, HashMap};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io::Write;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, bail};
-use delmora_client::{Client, ClientConfig, Error, Resolution, sign_transfers};
+use anyhow::{Context, Result, bail, ensure};
+use delmora_client::{Error, PaymentResult};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, SecretKey, Slot, Transfer};
-use futures_util::{StreamExt, stream};
+use delmora_types::{MemberId, SecretKey};
 
-pub use self::options::SubmitOptions;
 use crate::amount::Totals;
-use crate::error::OutcomeOpen;
+use crate::batch::{Batch, Permission};
+use crate::error::{InvalidInput, OutcomeOpen};
 use crate::input::{Column, Row};
 use crate::network::Network;
-use crate::renewal_record::RenewalRecord;
-use crate::results::{ResultWriter, RowResult, RowStatus, Summary};
-use crate::selection::{build_payment, select_payable_rows};
-use crate::status::{convert_result, visit_results};
+use crate::output::create_progress_bar;
+use crate::results::{ResultWriter, Summary};
+use crate::row_result::{IdQuery, RowResult, RowStatus, Subject};
 use crate::time::TimeMs;
 
-const CHUNK_ROW_COUNT: usize = 1000;
-/// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.
-const OPEN_CHUNK_COUNT: usize = 60;
+type SecretKeys = BTreeMap<MemberId, SecretKey>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Operation {
+    Submit,
+    Cancel,
+}
 
 /// Writes `rows` as JSON Lines with their ids, which is itself a valid transfer file.
 pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {
@@ -61,11 +61,11 @@ pub fn compute_totals(rows: &[Row]) -> Totals {
 pub fn collect_secret_keys(
     network: &Network,
     rows: &[Row],
-) -> Result<HashMap<MemberId, SecretKey>> {
-    let mut keys = HashMap::new();
+) -> Result<SecretKeys> {
+    let mut keys = SecretKeys::new();
     for row in rows {
         let member = row.unsigned.as_ref().get_debtor_member();
-        if let std::collections::hash_map::Entry::Vacant(entry) = keys.entry(member) {
+        if let Entry::Vacant(entry) = keys.entry(member) {
             let key = find_valid_key(network, member)
                 .with_context(|| format!("line {}: debtor_member", row.line))?;
             entry.insert(key.clone());
@@ -91,201 +91,98 @@ fn find_valid_key(network: &Network, member: MemberId) -> Result<&SecretKey> {
     )))
 }
 
-/// Submits `rows` and waits for their outcomes. After a timeout, the remaining rows are not sent.
+/// Submits `rows` and waits for their outcomes. `batch_id` is the name from which their ids derive, if any.
 ///
 /// An error is [`OutcomeOpen`] unless the input is invalid, since an earlier run may have sent a row.
-pub async fn submit_rows(
+pub async fn submit_rows(network: &Network, rows: &[Row], batch_id: Option<&str>, mut writer: ResultWriter) -> Result<Summary> {
+    let (keys, now_ms, mut subjects) = (collect_secret_keys(network, rows)?, get_unix_time_ms(), Vec::new());
+    for row in rows {
+        let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) else {
+            subjects.push(Subject::Row(row));
+            continue;
+        };
+        let reason = format!("its date, {date}, has not come; a date without a time and offset means 00:00 UTC");
+        writer.write_result(Subject::Row(row), RowResult::new(RowStatus::NotSent, reason))?;
+    }
+    let batch = batch_id.map(|name| (name, rows));
+    send_subjects(network, Operation::Submit, &subjects, batch, &keys, writer).await
+}
+
+/// Cancels each of `rows` whose id is unused, and reports the others. See [`submit_rows`].
+pub async fn cancel_rows(network: &Network, rows: &[Row], batch_id: Option<&str>, writer: ResultWriter) -> Result<Summary> {
+    let keys = collect_secret_keys(network, rows)?;
+    let subjects = Vec::from_iter(rows.iter().map(Subject::Row));
+    let batch = batch_id.map(|name| (name, rows));
+    send_subjects(network, Operation::Cancel, &subjects, batch, &keys, writer).await
+}
+
+/// Cancels one id if it is unused, and otherwise describes the content that took effect.
+pub async fn cancel_id(network: &Network, query: &IdQuery, writer: ResultWriter) -> Result<Summary> {
+    let member = query.key.key.debtor_member;
+    let keys = SecretKeys::from([(member, find_valid_key(network, member)?.clone())]);
+    send_subjects(network, Operation::Cancel, &[Subject::Id(query)], None, &keys, writer).await
+}
+
+/// Imports the ids that `member` used before protocol version 4. It continues where any machine has stopped.
+pub async fn migrate_member(network: &Network, member: MemberId) -> Result<()> {
+    let (secret_key, client) = (find_valid_key(network, member)?, network.start_client()?);
+    let _progress = create_progress_bar(0, "slots");
+    Ok(client.migrate_member(member, secret_key).await?)
+}
+
+/// `batch` is the name and all rows of a file without ids. After a timeout, the client gets no further payment.
+async fn send_subjects(
     network: &Network,
-    rows: &[Row],
-    options: &SubmitOptions,
+    operation: Operation,
+    subjects: &[Subject<'_>],
+    batch: Option<(&str, &[Row])>,
+    keys: &SecretKeys,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
-    let keys = Arc::new(collect_secret_keys(network, rows)?);
-    let max_pending_bytes = OPEN_CHUNK_COUNT * CHUNK_ROW_COUNT * Transfer::MAX_BYTE_SIZE;
-    let client = network.start_client_with(ClientConfig {
-        max_pending_bytes,
-        // `select_payable_rows` makes the search.
-        reuses_ids: true,
-        ..network.client_config.clone()
-    })?;
-    let start_slot =
-        (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
-    let rows = select_payable_rows(network, &client, rows, options, &mut writer).await?;
-    let submission = Submission {
-        network,
-        client,
-        keys,
-        options,
-        start_slot,
-    };
-    (send_rows(&submission, &rows, writer).await)
-        .with_context(|| OutcomeOpen("the submission is incomplete".into()))
-}
-
-/// What the chunks of one run share.
-struct Submission<'a> {
-    network: &'a Network,
-    client: Client,
-    keys: Arc<HashMap<MemberId, SecretKey>>,
-    options: &'a SubmitOptions,
-    /// The finalized slot when the run began.
-    start_slot: Slot,
-}
-
-async fn send_rows(
-    submission: &Submission<'_>,
-    rows: &[&Row],
-    mut writer: ResultWriter,
-) -> Result<Summary> {
-    let has_timed_out = AtomicBool::new(false);
-    let process_chunk = async |chunk: &[&Row]| {
-        if has_timed_out.load(Ordering::Relaxed) {
-            return Ok(chunk
-                .iter()
-                .map(|_| RowResult::new(RowStatus::NotSent, "an earlier row timed out"))
-                .collect());
+    ensure!(
+        batch.is_none_or(|(name, _)| !name.trim().is_empty()),
+        InvalidInput("an empty --batch-id only looks up a file that was paid without one; to pay or cancel the rest of that file, pass its --dry-run output".into())
+    );
+    let client = network.start_client()?;
+    let start_slot = (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
+    let permission = match batch.filter(|_| !subjects.is_empty()) {
+        None => Permission::Sign,
+        Some((name, rows)) => {
+            let batch = Batch::new((network, &client), name, rows, operation == Operation::Cancel);
+            (batch.acquire_markers(keys).await).map_err(|error| OutcomeOpen::before_sending().mark_error(error))?
         }
-        let results = submit_chunk(submission, chunk).await?;
-        has_timed_out.fetch_or(
-            results
-                .iter()
-                .any(|result| result.status == RowStatus::Pending),
-            Ordering::Relaxed,
-        );
-        anyhow::Ok(results)
     };
-    let mut chunks = stream::iter(rows.chunks(CHUNK_ROW_COUNT))
-        .map(process_chunk)
-        .buffered(OPEN_CHUNK_COUNT);
-    let (mut remaining_rows, mut unpaid_rows) = (rows.iter(), Vec::new());
-    while let Some(results) = chunks.next().await {
-        for (result, row) in results?.into_iter().zip(&mut remaining_rows) {
-            match needs_new_search(submission, row, result.status) {
-                true => unpaid_rows.push(*row),
-                false => writer.write_row(row, result)?,
-            }
+    let (has_timed_out, taken_count) = (Cell::new(false), Cell::new(0));
+    let payments = (subjects.iter().take_while(|_| !has_timed_out.get())).map(|subject| {
+        taken_count.update(|count| count + 1);
+        subject.to_payment()
+    });
+    let write_result = |index: usize, result: PaymentResult| {
+        if matches!(result.error, Some(Error::Timeout { .. })) {
+            has_timed_out.set(true);
         }
-    }
-    let results = search_unpaid_rows(submission, &unpaid_rows).await;
-    for (row, result) in unpaid_rows.into_iter().zip(results) {
-        writer.write_row(row, result)?;
-    }
-    writer.finish()
-}
-
-/// Returns whether another machine may have paid the id of the unpaid `row` under a later date since the
-/// selection. The use for which the ledger skipped a row excludes others until the row's deadline.
-fn needs_new_search(submission: &Submission<'_>, row: &Row, status: RowStatus) -> bool {
-    match status {
-        RowStatus::Expired => true,
-        RowStatus::PaidBeforeDate | RowStatus::PaidAfterDate | RowStatus::IdInUse => {
-            let configuration = submission.client.get_configuration();
-            let window_ms = configuration.get_parameters().get_deduplication_window_ms();
-            row.unsigned.as_ref().get_deadline_ms(window_ms) < Some(get_unix_time_ms())
-        }
-        _ => false,
-    }
-}
-
-/// Returns the results that a repeated run would report for `rows`. They are open if the search fails.
-async fn search_unpaid_rows(submission: &Submission<'_>, rows: &[&Row]) -> Vec<RowResult> {
-    if rows.is_empty() {
-        return Vec::new();
-    }
-    let (network, client) = (submission.network, &submission.client);
-    let mut results = BTreeMap::new();
-    let search = async {
-        let (configuration, mut renewals) =
-            (client.get_configuration(), RenewalRecord::open(network)?);
-        let parameters = configuration.get_parameters();
-        let payments = (rows.iter())
-            .map(|row| build_payment(row, submission.options, &mut renewals, parameters))
-            .collect::<Result<_>>()?;
-        let add_result = |index, result| {
-            results.insert(index, result);
-            Ok(())
-        };
-        let get_row = |index: usize| Some(rows[index]);
-        visit_results(network, client, payments, get_row, add_result).await
-    };
-    match search.await {
-        Ok(()) => results.into_values().collect(),
-        Err(error) => {
-            let reason =
-                format!("cannot tell whether its id was paid under a later date: {error:#}");
-            (rows
-                .iter()
-                .map(|_| RowResult::new(RowStatus::Indeterminate, &reason)))
-            .collect()
-        }
-    }
-}
-
-async fn submit_chunk(submission: &Submission<'_>, rows: &[&Row]) -> Result<Vec<RowResult>> {
-    let client = &submission.client;
-    let (configuration, keys) = (client.get_configuration(), submission.keys.clone());
-    let unsigned: Vec<_> = rows.iter().map(|row| row.unsigned.clone()).collect();
-    let sign_rows = move || {
-        let bodies = unsigned.iter().map(|transfer| transfer.as_ref().to_body());
-        sign_transfers(bodies, &configuration, |debtor| &keys[&debtor])
-    };
-    let transfers = tokio::task::spawn_blocking(sign_rows).await?;
-    let start_submission =
-        |transfer: Transfer| (client.submit_transfer(transfer.clone()), transfer);
-    let submissions: Vec<_> = transfers
-        .into_iter()
-        .map(|signed| signed.map(start_submission))
-        .collect();
-    let (mut results, mut renewals) = (Vec::with_capacity(rows.len()), None);
-    for (row, signed) in rows.iter().zip(submissions) {
-        let mut result = match signed {
-            Ok((resolution, transfer)) => {
-                convert_resolution(submission, &mut renewals, row, transfer, resolution.await)?
-            }
-            Err(error) => RowResult::new(RowStatus::Rejected, error.to_string()),
-        };
-        if result.status == RowStatus::Finalized && result.slot <= Some(submission.start_slot) {
+        let (subject, was_submitted, configuration) = (subjects[index], result.was_submitted, client.get_configuration());
+        let mut result = RowResult::from_payment(subject, result, configuration.get_parameters());
+        if operation == Operation::Submit
+            && result.status == RowStatus::Finalized
+            && (!was_submitted || result.slot <= Some(start_slot))
+        {
             result.status = RowStatus::AlreadyFinalized;
         }
-        results.push(result);
-    }
-    Ok(results)
-}
-
-/// `renewals` is opened at its first use, since a concurrent run may have added to it after the selection.
-fn convert_resolution(
-    submission: &Submission<'_>,
-    renewals: &mut Option<RenewalRecord>,
-    row: &Row,
-    transfer: Transfer,
-    resolution: Result<Resolution, Error>,
-) -> Result<RowResult> {
-    let mut decide_unapplied = |applied| {
-        let renewals = match renewals {
-            Some(renewals) => renewals,
-            None => renewals.insert(RenewalRecord::open(submission.network)?),
-        };
-        let configuration = submission.client.get_configuration();
-        let parameters = configuration.get_parameters();
-        let payment = build_payment(row, submission.options, renewals, parameters)?;
-        let result = payment.decide_unapplied(row.unsigned.as_ref(), applied, parameters);
-        anyhow::Ok(convert_result(Some(row), &payment, result, parameters))
+        writer.write_result(subject, result)
     };
-    Ok(match resolution {
-        Ok(Resolution::Finalized(mut finality)) => {
-            let applied = finality.applied_transfer.take().unwrap_or(transfer);
-            RowResult::from_finality(RowStatus::Finalized, applied, finality)
-        }
-        Ok(Resolution::Duplicate(mut finality) | Resolution::Conflict(mut finality)) => {
-            let applied = finality.applied_transfer.take();
-            let applied = applied.context("a skipped transfer has no applied transfer")?;
-            decide_unapplied(Some((applied, Box::new(finality))))?
-        }
-        Ok(Resolution::Expired) => decide_unapplied(None)?,
-        Err(error @ Error::Rejected { .. }) => {
-            RowResult::new(RowStatus::Indeterminate, error.to_string())
-        }
-        Err(Error::Indeterminate { reason }) => RowResult::new(RowStatus::Indeterminate, reason),
-        Err(error) => RowResult::new(RowStatus::Pending, error.to_string()),
+    let get_key = |member| &keys[&member];
+    match (permission, operation) {
+        (Permission::LookUp, _) => client.look_up_payments(payments, write_result).await,
+        (_, Operation::Submit) => client.submit_payments(payments, get_key, write_result).await,
+        (_, Operation::Cancel) => client.cancel_payments(payments, get_key, write_result).await,
+    }
+    .with_context(|| OutcomeOpen("the submission is incomplete".into()))?;
+    for subject in &subjects[taken_count.get()..] {
+        writer.write_result(*subject, RowResult::new(RowStatus::NotSent, "an earlier row timed out"))?;
+    }
+    writer.finish(match operation {
+        Operation::Submit => RowStatus::is_finalized,
+        Operation::Cancel => |status| status == RowStatus::Cancelled,
     })
 }

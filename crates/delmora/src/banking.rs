@@ -110,7 +110,7 @@ struct InputArguments {
     member: Option<u32>,
     /// The date of the transfer, or of a file without a date column: 2027-01-06 (UTC) or 2027-01-06T09:00:00+01:00.
     ///
-    /// Nothing is sent before it, and it fixes the deadline. With the same date, no row is ever paid twice.
+    /// Nothing is sent before it, and it fixes the deadline. Keep it in every repeat.
     #[arg(long)]
     date: Option<TimeMs>,
     /// The unique name of a file whose rows have no id, such as payroll-2027-01.

@@ -147,13 +147,12 @@ impl<'a> RowCollector<'a> {
             self.columns.insert(column);
         }
         let mut body = self.parse_body(&fields)?;
-        let stated_expiry_ms = body.expires_at_ms;
-        let date_ms = self.determine_date(&fields, body.debtor_member)?;
+        let (date_ms, previous_date_ms) = self.determine_dates(&fields, body.debtor_member)?;
         body.id = self.determine_id(&fields, &body, date_ms)?;
         if let Some(date_ms) = date_ms {
             let parameters = self.configuration.get_parameters();
             // The output of --dry-run states the expiry that follows from its date.
-            let previous_expiry_ms = (self.options.previous_date_ms)
+            let previous_expiry_ms = previous_date_ms
                 .map(|previous_ms| compute_expiry_ms(previous_ms, 0, parameters));
             let stated_ms =
                 Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != previous_expiry_ms);
@@ -178,7 +177,7 @@ impl<'a> RowCollector<'a> {
             line,
             reference: fields.get_text(Column::Id).into(),
             date_ms,
-            stated_expiry_ms,
+            previous_date_ms,
             unsigned,
         });
         Ok(())
@@ -209,10 +208,16 @@ impl<'a> RowCollector<'a> {
             self.options.is_comparison || !self.rows.is_empty(),
             "the file has no transfer rows"
         );
+        if let Some(previous) = self.options.previous_date_ms.map(TimeMs) {
+            ensure!(
+                self.rows.iter().any(|row| row.previous_date_ms.is_some()),
+                "no row has --date or --previous-date {previous} in its date column; pass the date of the rows to renew as --previous-date"
+            );
+        }
         match (&self.options.batch_id, self.has_ids) {
             (Some(_), Some(true)) => bail!("--batch-id applies only to rows without an id"),
             (None, Some(false)) => bail!(
-                "the rows have no id, so they cannot be told from equal rows of another file, such as last month's rent. Add an id column, or name this file with --batch-id. A file that was already submitted without either needs --batch-id '', because any other identity would pay it again"
+                "the rows have no id, so they cannot be told from equal rows of another file, such as last month's rent. If the file was submitted before, pass the --batch-id that it had, or --batch-id '' if it had none, because any other identity would pay it again. Only a new file may get an id column or a new --batch-id"
             ),
             (Some(batch_id), _) => check_batch_name(batch_id, self.options)
                 .map_err(|reason| anyhow!("--batch-id: {reason}"))?,
@@ -359,11 +364,12 @@ impl<'a> RowCollector<'a> {
         parse(text, self.options.ignores_leading_zeros).map_err(|error| error.to_string())
     }
 
-    fn determine_date(
+    /// Returns the row's date, and its previous date if this run renews it.
+    fn determine_dates(
         &self,
         fields: &Fields<'_>,
         debtor_member: MemberId,
-    ) -> Result<Option<u64>, String> {
+    ) -> Result<(Option<u64>, Option<u64>), String> {
         let InputOptions {
             date_ms,
             previous_date_ms,
@@ -377,10 +383,9 @@ impl<'a> RowCollector<'a> {
             && ![Some(date_ms), previous_date_ms].contains(&Some(cell_ms))
         {
             let (cell, date) = (TimeMs(cell_ms), TimeMs(date_ms));
-            if let Some(previous) = previous_date_ms.map(TimeMs) {
-                return Err(format!(
-                    "date: it is {cell}, which is neither --date {date} nor --previous-date {previous}; a run renews one date, so copy the rows of each date unchanged into a file of their own, and pass that date as --previous-date"
-                ));
+            // A run renews one date, and repeats the rows of the others.
+            if previous_date_ms.is_some() {
+                return Ok((Some(cell_ms), None));
             }
             return Err(format!(
                 "date: it is {cell}, but --date is {date}; omit --date, or pass --previous-date {cell} to give expired rows the new date"
@@ -392,7 +397,7 @@ impl<'a> RowCollector<'a> {
                 "date: --previous-date {} needs a later --date",
                 TimeMs(previous_ms)
             )),
-            _ => Ok(date_ms),
+            _ => Ok((date_ms, previous_date_ms)),
         }
     }
 

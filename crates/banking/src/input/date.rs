@@ -1,12 +1,11 @@
 //! The date of a transfer file, which fixes the deadline of its rows.
-//!
-//! The deadline is a stored format: a later one would let an old file be paid again.
 
 use delmora_types::Parameters;
 use jiff::civil::Date;
 
 use crate::time::TimeMs;
 
+const HORIZON_WINDOW_COUNT: u64 = 3;
 const COMPACT_FORMAT: &str = "%Y%m%d";
 /// The forms into which spreadsheets rewrite a date.
 const SPREADSHEET_FORMATS: [&str; 15] = [
@@ -35,6 +34,11 @@ pub fn compute_expiry_ms(date_ms: u64, stated_ms: u64, parameters: &Parameters) 
         return stated_ms;
     }
     delmora_client::compute_dated_deadline_ms(date_ms, parameters)
+}
+
+/// Returns the start of the period before `date_ms` that a check of a statement covers.
+pub(crate) fn compute_horizon_ms(date_ms: u64, parameters: &Parameters) -> u64 {
+    date_ms.saturating_sub(HORIZON_WINDOW_COUNT * parameters.get_deduplication_window_ms())
 }
 
 /// Parses a cell of the `date` column into Unix milliseconds.

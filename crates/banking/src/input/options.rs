@@ -24,7 +24,7 @@ pub struct InputOptions {
     pub ignored_columns: Vec<String>,
     /// Accepts numeric references with leading zeros, which have the id of the same number without them.
     pub ignores_leading_zeros: bool,
-    /// The rows are looked up and not paid, so they may be an export and have any currency code.
+    /// Nothing is signed for the rows, so they may be an export and have any currency code.
     pub is_lookup: bool,
     /// The rows are compared with a range, so there may be none, and an id may repeat under another expiry.
     pub is_comparison: bool,

@@ -1,13 +1,13 @@
 //! The validated rows of a transfer file.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 
-use anyhow::Result;
-use delmora_client::LookupKey;
-use delmora_types::{MemberId, Parameters, Transfer, TransferKey};
+use delmora_client::{Payment, PaymentSubject};
+use delmora_types::api::Verdict;
+use delmora_types::{IdKind, MemberId, Parameters, Transfer, TransferKey, TransferRef, make_renewal_id};
 
 use super::column::Column;
-use super::date::compute_expiry_ms;
 
 /// One validated row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,8 +18,8 @@ pub struct Row {
     pub reference: Box<str>,
     /// The time before which the row is not sent.
     pub date_ms: Option<u64>,
-    /// The `expires_at_ms` value as written, or 0.
-    pub stated_expiry_ms: u64,
+    /// The first date of a row that `date_ms` renews.
+    pub previous_date_ms: Option<u64>,
     /// The row's content, with the expiry that follows from its date. The signature is meaningless.
     pub unsigned: Transfer,
 }
@@ -31,7 +31,7 @@ impl Row {
             line,
             reference: "".into(),
             date_ms: None,
-            stated_expiry_ms: unsigned.as_ref().get_expires_at_ms(),
+            previous_date_ms: None,
             unsigned,
         }
     }
@@ -47,29 +47,29 @@ impl Row {
         [transfer.get_debtor_member(), transfer.get_creditor_member()].contains(&member)
     }
 
-    /// Returns the key with the expiry, if the row determines one.
-    pub(crate) fn get_lookup_key(&self) -> LookupKey {
-        LookupKey {
-            key: self.get_key(),
-            expires_at_ms: Some(self.unsigned.as_ref().get_expires_at_ms())
-                .filter(|time_ms| *time_ms > 0),
+    /// Iterates over the keys under which the row can be paid: its own, and that of a dated id's renewal.
+    pub(crate) fn iter_keys(&self) -> impl Iterator<Item = TransferKey> + use<> {
+        let key = self.get_key();
+        let renewal_id = (key.get_kind() == IdKind::Dated).then(|| make_renewal_id(&key.id));
+        once(key).chain(renewal_id.map(|id| TransferKey { id, ..key }))
+    }
+
+    pub(crate) fn to_payment(&self) -> Payment {
+        self.build_payment(PaymentSubject::Body(self.unsigned.as_ref().to_body()))
+    }
+
+    fn build_payment(&self, subject: PaymentSubject) -> Payment {
+        Payment {
+            subject,
+            date_ms: self.date_ms,
+            previous_date_ms: self.previous_date_ms,
         }
     }
 
-    /// Returns the row as it was signed under the date `date_ms`.
-    pub(crate) fn with_date(&self, date_ms: u64, parameters: &Parameters) -> Result<Self> {
-        let mut body = self.unsigned.as_ref().to_body();
-        let derived_expiry_ms = self
-            .date_ms
-            .map(|date_ms| compute_expiry_ms(date_ms, 0, parameters));
-        let stated_ms =
-            Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != derived_expiry_ms);
-        body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);
-        Ok(Self {
-            date_ms: Some(date_ms),
-            unsigned: body.with_signature(self.unsigned.as_ref().get_signature())?,
-            ..self.clone()
-        })
+    /// Returns what a transfer with one of the row's keys means for it, whatever its content is.
+    pub(crate) fn classify_id_use(&self, applied: TransferRef<'_>, timestamp_ms: u64, parameters: &Parameters) -> Verdict {
+        let payment = self.build_payment(PaymentSubject::Key((&self.unsigned).into()));
+        (payment.classify_use(applied, timestamp_ms, parameters)).expect("only a body can be malformed")
     }
 }
 

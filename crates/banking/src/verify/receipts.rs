@@ -16,7 +16,8 @@ use crate::carried_proofs::add_carried_proofs;
 use crate::export::{ExportFormat, write_csv_rows};
 use crate::network::Network;
 use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
-use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
+use crate::results::MAX_LISTED_ROW_COUNT;
+use crate::row_result::{describe_content, describe_key};
 
 type Fingerprint = [u8; 16];
 

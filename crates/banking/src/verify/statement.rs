@@ -1,10 +1,10 @@
 //! Verifies a saved statement offline, and what it proves about the rows of a transfer file.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::{ProofVerifier, compute_horizon_ms};
+use delmora_client::{Client, Error, PaymentResult, ProofVerifier};
 use delmora_types::api::{EvidenceVerifier, StatementFrame, StatementPart, StatementVerifier};
 use delmora_types::{MemberId, Slot, TransferKey};
 use serde::Serialize;
@@ -15,7 +15,7 @@ use super::saved_file::SavedFile;
 use crate::anchors::{AnchorLine, verify_anchors};
 use crate::carried_proofs::{add_carried_proofs, parse_line};
 use crate::export::Coverage;
-use crate::input::Row;
+use crate::input::{Row, compute_horizon_ms};
 use crate::network::Network;
 use crate::range::{Range, TimeRange};
 use crate::statement::{BoundaryProofs, StatementLine, StatementReader};
@@ -26,11 +26,13 @@ use crate::time::TimeMs;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentStatus {
-    /// The statement lists a transfer with the row's debtor and id.
+    /// The statement lists a transfer with the row's debtor and id, or with the id of its renewal.
     Paid,
-    /// It lists none, and covers the whole chain through the row's deadline and a current slot. See
-    /// [`StatementReport::extend_to_current_slot`].
+    /// It lists none and covers the whole chain through a current slot, and the id is cancelled, so the row is
+    /// never paid. See [`StatementReport::extend_to_current_slot`].
     NotPaid,
+    /// The same after the row's deadline without a cancellation, so a renewal can still pay it.
+    NotPaidYet,
     /// It lists none, and covers the time from the row's horizon through its deadline. The row may have been paid earlier or later.
     NotPaidInPeriod,
     /// The same for the part of that time since an upgrade, before which there are no statements.
@@ -46,13 +48,38 @@ impl PaymentStatus {
     }
 }
 
+type PaidSlots = HashMap<TransferKey, Option<Slot>>;
+
+fn create_paid_slots<'a>(rows: impl Iterator<Item = &'a Row>) -> PaidSlots {
+    rows.flat_map(Row::iter_keys).map(|key| (key, None)).collect()
+}
+
+fn find_paid_slot(row: &Row, paid_slots: &PaidSlots) -> Option<Slot> {
+    row.iter_keys().find_map(|key| paid_slots[&key])
+}
+
 /// Sets the slot of each key of `paid_slots` that `part` lists.
-fn record_paid_slots(part: &StatementPart, paid_slots: &mut HashMap<TransferKey, Option<Slot>>) {
+fn record_paid_slots(part: &StatementPart, paid_slots: &mut PaidSlots) {
     for slot in part.iter_slots() {
         for body in &slot.transfers {
             let key = body.to_unsigned_transfer().as_ref().get_key();
             (paid_slots.entry(key)).and_modify(|paid_slot| *paid_slot = Some(slot.slot));
         }
+    }
+}
+
+/// Returns the indices of the `rows` whose cancellation is proved. A certificate that may not look them up proves none.
+async fn find_cancelled_rows(client: &Client, rows: impl Iterator<Item = &Row>) -> Result<HashSet<usize>> {
+    let mut indices = HashSet::new();
+    let record_result = |index, result: PaymentResult| {
+        if result.status == delmora_client::PaymentStatus::Cancelled {
+            indices.insert(index);
+        }
+        Ok(())
+    };
+    match client.look_up_payments(rows.map(Row::to_payment), record_result).await {
+        Ok(()) | Err(Error::Unauthorized { .. }) => Ok(indices),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -74,13 +101,23 @@ impl StatementReport {
     /// it lacks. The claimant chooses a row's date and the statement's end, so it may have been paid since.
     /// The caller must have confirmed `boundary_slots` on `network`.
     pub async fn extend_to_current_slot(&mut self, network: &Network) -> Result<()> {
-        let unpaid_rows = self.rows.iter().filter(|row| row.1.is_unpaid());
-        let mut paid_slots: HashMap<_, _> =
-            unpaid_rows.map(|row| (row.0.get_key(), None)).collect();
-        let Some(member) = self.coverage.member.filter(|_| !paid_slots.is_empty()) else {
+        let Some(member) = self.coverage.member else {
             return Ok(());
         };
+        let has_first_slot = self.times.start.0 <= network.verifier.get_genesis().get_parameters().genesis_time_ms;
+        // A cancelled row needs no statement through its deadline.
+        let mut rows = Vec::from_iter(self.rows.iter_mut().filter(|(row, status, _)| {
+            status.is_unpaid() || (*status == PaymentStatus::NotCovered && has_first_slot && row.has_party(member))
+        }));
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut paid_slots = create_paid_slots(rows.iter().map(|(row, ..)| row));
         let client = network.start_client()?;
+        let cancelled_indices = match has_first_slot {
+            true => find_cancelled_rows(&client, rows.iter().map(|(row, ..)| row)).await?,
+            false => HashSet::new(),
+        };
         let range = Range {
             from_slot: Some(client.get_configuration().get_last_version_1_slot().next()),
             from_time: Some(self.times.end),
@@ -96,14 +133,14 @@ impl StatementReport {
             end = end.max(TimeMs(part.get_next_start_ms()));
         }
         self.times.end = end;
-        let has_first_slot =
-            self.times.start.0 <= client.get_genesis().get_parameters().genesis_time_ms;
-        for (row, status, slot) in self.rows.iter_mut().filter(|row| row.1.is_unpaid()) {
-            *slot = paid_slots[&row.get_key()];
+        for (index, (row, status, slot)) in rows.iter_mut().enumerate() {
+            *slot = find_paid_slot(row, &paid_slots);
             if slot.is_some() {
                 *status = PaymentStatus::Paid;
-            } else if has_first_slot {
+            } else if cancelled_indices.contains(&index) {
                 *status = PaymentStatus::NotPaid;
+            } else if has_first_slot && status.is_unpaid() {
+                *status = PaymentStatus::NotPaidYet;
             }
         }
         Ok(())
@@ -181,7 +218,7 @@ pub fn verify_statement(
     let listed_times_ms = std::ops::Range::from(time_range.unwrap_or_default());
     let (member, first_slot) = (start.range.member, start.range.from);
     let rows = load_rows(member)?;
-    let mut paid_slots: HashMap<_, _> = rows.iter().map(|row| (row.get_key(), None)).collect();
+    let mut paid_slots = create_paid_slots(rows.iter());
     let mut statement =
         StatementVerifier::for_saved_statement(start.range, listed_times_ms.clone());
     let mut coverage = Coverage {
@@ -252,14 +289,14 @@ pub fn verify_statement(
     let classify_row = |row: Row| {
         let deadline_ms = (row.unsigned.as_ref().get_deadline_ms(window_ms))
             .filter(|deadline_ms| row.has_party(member) && *deadline_ms < times.end.0);
-        let paid_slot = paid_slots[&row.get_key()];
+        let paid_slot = find_paid_slot(&row, &paid_slots);
         let status = match (paid_slot, deadline_ms) {
             (Some(_), _) => PaymentStatus::Paid,
             (None, Some(_)) if times.start.0 <= configuration.get_parameters().genesis_time_ms => {
                 PaymentStatus::NotPaidInPeriod
             }
             (None, Some(deadline_ms)) => {
-                let horizon_ms = compute_horizon_ms(deadline_ms, configuration.get_parameters());
+                let horizon_ms = compute_horizon_ms(deadline_ms.saturating_sub(window_ms), configuration.get_parameters());
                 let id_validity_ms = (row.get_key().get_deadline_ms(0, window_ms))
                     .map_or(u64::MAX, |implied_ms| implied_ms.saturating_sub(window_ms));
                 classify_unpaid_row(

@@ -1,4 +1,6 @@
-//! `delmora transfer submit` and `delmora transfer status`.
+//! `delmora transfer submit`, `status`, `cancel` and `migrate`.
+
+mod single;
 
 use std::io::{BufWriter, stdout};
 use std::path::PathBuf;
@@ -6,23 +8,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use delmora_banking::error::UnknownMemberError;
-use delmora_banking::error::{InvalidInput, OutcomeOpen};
-use delmora_banking::input::{Column, InputOptions, Row, TransferFile};
+use delmora_banking::error::{InvalidInput, OutcomeOpen, UnknownMemberError};
+use delmora_banking::input::{InputOptions, Row, TransferFile, compute_expiry_ms};
 use delmora_banking::network::Network;
 use delmora_banking::receipt_file::anchor_receipts;
-use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
-use delmora_banking::submit::SubmitOptions;
+use delmora_banking::reference::{parse_lookup_reference, parse_reference};
+use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
+use delmora_banking::row_result::{IdQuery, RowStatus};
 use delmora_banking::time::TimeMs;
 use delmora_banking::{status, submit};
-use delmora_client::{LookupKey, compute_horizon_ms};
-use delmora_types::{Configuration, TransferKey, print_diagnostic, print_line};
+use delmora_client::LookupKey;
+use delmora_types::{MemberId, TransferKey, print_diagnostic, print_line};
 use tokio::task::spawn_blocking;
 
+use self::single::{EMPTY_ID_MESSAGE, REPEAT_HINT, SingleTransfer};
 use super::{InputArguments, NetworkArguments, run_until_interrupt, update_configuration};
 
-const REPEAT_HINT: &str = "run the same command again";
-const EMPTY_ID_MESSAGE: &str = "--id is empty; expected a UUID or a reference";
 /// The options that have no effect without a file.
 const FILE_OPTIONS: [&str; 6] = [
     "batch_id",
@@ -42,116 +43,39 @@ pub enum Command {
     Submit(Box<SubmitArguments>),
     /// Looks up one transfer or the rows of a file, and sends nothing.
     Status(Box<StatusArguments>),
+    /// Cancels one transfer or the rows of a file for ever, unless they are paid.
+    #[command(
+        after_help = "The exit status is 0 if every row is cancelled, 3 if any is open, and otherwise 1.\nPay a row in another way only after it is `cancelled`."
+    )]
+    Cancel(Box<StatusArguments>),
+    /// Imports the ids that a member used before protocol version 4. `submit` and `cancel` do this when they need to.
+    Migrate(MigrateArguments),
+}
+
+#[derive(Args)]
+pub struct MigrateArguments {
+    /// The member [default: the configured key's member, or a devnet's first].
+    #[arg(long, value_name = "ID")]
+    member: Option<u32>,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 #[derive(Args)]
 pub struct SubmitArguments {
-    /// A CSV or JSON Lines file. Submitting it again with the same date never pays a row twice.
+    /// A CSV or JSON Lines file. Submitting it again never pays a row twice.
     #[arg(required_unless_present = "to", conflicts_with = "SingleTransfer")]
     file: Option<PathBuf>,
     /// Validates the input, prints its rows with their ids as JSON Lines and sends nothing.
     #[arg(long, conflicts_with_all = ["output", "receipts"])]
     dry_run: bool,
-    /// The date that the rows had before --date. Only those that provably expired under it are signed again.
+    /// The date of the first submission. The rows that are unpaid get the deadline of --date.
     #[arg(long, value_name = "DATE")]
     previous_date: Option<TimeMs>,
-    /// Pays a row whose id was used under another date, as a new payment. The ledger still skips it for one deduplication window.
-    #[arg(long)]
-    reuse_ids: bool,
     #[command(flatten)]
     common: CommonArguments,
     #[command(flatten)]
     single: SingleTransfer,
-}
-
-#[derive(Args)]
-#[command(next_help_heading = "One transfer")]
-struct SingleTransfer {
-    /// The receiving member.
-    #[arg(long, value_name = "MEMBER", requires = "currency")]
-    to: Option<String>,
-    /// The amount in major units, such as 12.50.
-    #[arg(long, allow_negative_numbers = true)]
-    amount: Option<String>,
-    /// The amount in minor units, such as 1250.
-    #[arg(long, value_name = "INTEGER", conflicts_with = "amount")]
-    amount_minor: Option<String>,
-    /// The ISO 4217 code, such as EUR.
-    #[arg(long, value_name = "CODE")]
-    currency: Option<String>,
-    /// A UUID or a reference of your own. Unless it is a UUIDv7, it needs --date or --expires-at-ms. Required with --config [default on a devnet: a new UUIDv7].
-    #[arg(long)]
-    id: Option<String>,
-    /// The account at the paying member.
-    #[arg(long, value_name = "TEXT")]
-    debtor_account: Option<String>,
-    /// The account at the receiving member.
-    #[arg(long, value_name = "TEXT")]
-    creditor_account: Option<String>,
-    /// A message to the receiver.
-    #[arg(long, value_name = "TEXT")]
-    remittance: Option<String>,
-    /// The Unix time after which the transfer cannot take effect [default: from --date or the UUIDv7].
-    #[arg(long, value_name = "MILLISECONDS")]
-    expires_at_ms: Option<String>,
-}
-
-impl SingleTransfer {
-    /// Returns the transfer as a file of one row, and how to repeat exactly that transfer.
-    fn build_file(
-        mut self,
-        configuration: &Configuration,
-        options: &InputOptions,
-    ) -> Result<(TransferFile, String)> {
-        let retry_hint = match &self.id {
-            Some(_) => REPEAT_HINT.to_owned(),
-            None => {
-                ensure!(
-                    options.previous_date_ms.is_none(),
-                    "--previous-date needs the --id of the expired transfer"
-                );
-                format!(
-                    "pass --id {}",
-                    self.id.insert(uuid::Uuid::now_v7().to_string())
-                )
-            }
-        };
-        ensure!(
-            self.id.as_deref().is_some_and(|id| !id.trim().is_empty()),
-            EMPTY_ID_MESSAGE
-        );
-        let file = self.parse_fields(configuration, options)?;
-        let window_ms = configuration.get_parameters().get_deduplication_window_ms();
-        ensure!(
-            file.rows[0]
-                .unsigned
-                .as_ref()
-                .get_deadline_ms(window_ms)
-                .is_some(),
-            "--id needs --date YYYY-MM-DD or --expires-at-ms; nothing was sent. Use the date on which the transfer is first submitted, and keep it in every repeat: with the same date, it is never paid twice"
-        );
-        Ok((file, retry_hint))
-    }
-
-    fn parse_fields(
-        &self,
-        configuration: &Configuration,
-        options: &InputOptions,
-    ) -> Result<TransferFile> {
-        let fields = [
-            (Column::Id, &self.id),
-            (Column::CreditorMember, &self.to),
-            (Column::Amount, &self.amount),
-            (Column::AmountMinor, &self.amount_minor),
-            (Column::Currency, &self.currency),
-            (Column::DebtorAccount, &self.debtor_account),
-            (Column::CreditorAccount, &self.creditor_account),
-            (Column::Remittance, &self.remittance),
-            (Column::ExpiresAtMs, &self.expires_at_ms),
-        ];
-        let fields = fields.map(|(column, value)| (column, value.as_deref().unwrap_or_default()));
-        TransferFile::from_fields(&fields, configuration, options)
-    }
 }
 
 #[derive(Args)]
@@ -162,7 +86,7 @@ pub struct StatusArguments {
     /// The UUID or reference of one transfer.
     #[arg(long, conflicts_with_all = FILE_OPTIONS)]
     id: Option<String>,
-    /// The expiry of that transfer. Like --date, it finds a transfer of any age.
+    /// The deadline of that transfer, which --date otherwise gives.
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "file")]
     expires_at_ms: Option<u64>,
     #[command(flatten)]
@@ -186,22 +110,31 @@ struct CommonArguments {
 pub fn run_command(command: Command) -> Result<()> {
     let receipts_path = match &command {
         Command::Submit(arguments) => arguments.common.receipts.clone(),
-        Command::Status(arguments) => arguments.common.receipts.clone(),
+        Command::Status(arguments) | Command::Cancel(arguments) => arguments.common.receipts.clone(),
+        Command::Migrate(_) => None,
     };
+    let is_cancellation = matches!(command, Command::Cancel(_));
     // One listener covers the whole command, so its blocking steps run on another thread.
     let work = async {
         match command {
             Command::Submit(arguments) => run_submit(*arguments).await,
-            Command::Status(arguments) => run_status(*arguments).await.map(Some),
+            Command::Status(arguments) | Command::Cancel(arguments) => {
+                run_query(*arguments, is_cancellation).await.map(Some)
+            }
+            Command::Migrate(arguments) => run_migrate(arguments).await.map(|()| None),
         }
     };
     let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))
-        .map_err(|error| mark_open_outcome(error, OutcomeOpen("the command failed".into())))?;
+        .map_err(|error| OutcomeOpen("the command failed".into()).mark_error(error))?;
     let Some((summary, network)) = summary else {
         return Ok(());
     };
     print_line!("{summary}");
-    let message = format!("transfers not finalized: {}", summary.count_unfinalized());
+    let (expected_status, other_count) = match is_cancellation {
+        true => ("cancelled", summary.count_uncancelled()),
+        false => ("finalized", summary.count_unfinalized()),
+    };
+    let message = format!("transfers not {expected_status}: {other_count}");
     if let Some(path) = receipts_path.filter(|_| !summary.unanchored_slots.is_empty()) {
         // The exit status describes the rows, and their receipts are saved by now.
         let anchoring = anchor_receipts(&network, &path, &summary.unanchored_slots);
@@ -213,16 +146,8 @@ pub fn run_command(command: Command) -> Result<()> {
         }
     }
     ensure!(!summary.has_open_rows(), OutcomeOpen(message));
-    ensure!(summary.count_unfinalized() == 0, message);
+    ensure!(other_count == 0, message);
     Ok(())
-}
-
-/// Adds `context` to every `error` but [`InvalidInput`]: an earlier run may have sent the rows.
-fn mark_open_outcome(error: anyhow::Error, context: OutcomeOpen) -> anyhow::Error {
-    match error.is::<InvalidInput>() || error.is::<OutcomeOpen>() {
-        true => error,
-        false => error.context(context),
-    }
 }
 
 /// Marks `error` as [`OutcomeOpen`] if it names a member that a later configuration may have added.
@@ -247,33 +172,33 @@ fn mark_unknown_member(network: &Network, error: anyhow::Error) -> anyhow::Error
 struct Submission {
     network: Network,
     rows: Vec<Row>,
-    options: SubmitOptions,
+    batch_id: Option<String>,
     writer: ResultWriter,
 }
 
 async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Network)>> {
     let has_file = arguments.file.is_some();
     let submission = (spawn_blocking(|| prepare_submission(arguments)).await?)
-        .map_err(|error| mark_open_outcome(error, OutcomeOpen::before_sending()))?;
+        .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?;
     let Some(submission) = submission else {
         return Ok(None);
     };
     let Submission {
         network,
         rows,
-        options,
+        batch_id,
         writer,
     } = submission;
-    let summary = submit::submit_rows(&network, &rows, &options, writer).await?;
+    let summary = submit::submit_rows(&network, &rows, batch_id.as_deref(), writer).await?;
     if has_file && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
         print_diagnostic!(
-            "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
+            "already_finalized rows were not paid again"
         );
     }
-    let has_past_expiry =
-        |row: &&Row| Some(row.unsigned.as_ref().get_expires_at_ms()) < row.date_ms;
-    if options.previous_date_ms.is_some()
-        && summary.counts.contains_key(&RowStatus::Expired)
+    let has_past_expiry = |row: &&Row| {
+        row.previous_date_ms.is_some() && Some(row.unsigned.as_ref().get_expires_at_ms()) < row.date_ms
+    };
+    if summary.counts.contains_key(&RowStatus::Expired { is_final: false })
         && let Some(row) = rows.iter().find(has_past_expiry)
     {
         print_diagnostic!(
@@ -290,7 +215,6 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         file: path,
         dry_run,
         previous_date,
-        reuse_ids,
         common,
         single,
     } = arguments;
@@ -317,6 +241,7 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
     };
     let input = match &path {
         Some(path) => TransferFile::read(path, &network.get_configuration(), &options)
+            .and_then(TransferFile::require_dates)
             .map(|file| (file, REPEAT_HINT.to_owned())),
         None => single
             .build_file(&network.get_configuration(), &options)
@@ -348,107 +273,92 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         file.rows.len(),
     )?;
     print_diagnostic!("{description}; to retry safely, {retry_hint}");
-    let options = SubmitOptions {
-        batch_id: options.batch_id,
-        previous_date_ms: options.previous_date_ms,
-        // An id that was just generated has no other use to search.
-        reuses_ids: reuse_ids || has_new_id,
-    };
-    if !options.reuses_ids {
-        print_horizon(&file.rows, &network.get_configuration());
-    }
     Ok(Some(Submission {
         network,
         rows: file.rows,
-        options,
+        batch_id: options.batch_id,
         writer,
     }))
 }
 
-/// Prints from when on the ids of all `rows` are searched for other uses.
-fn print_horizon(rows: &[Row], configuration: &Configuration) {
-    let parameters = configuration.get_parameters();
-    let get_deadline_ms = |row: &Row| {
-        row.unsigned
-            .as_ref()
-            .get_deadline_ms(parameters.get_deduplication_window_ms())
-    };
-    if let Some(deadline_ms) = rows.iter().filter_map(get_deadline_ms).max() {
-        let horizon = TimeMs(compute_horizon_ms(deadline_ms, parameters));
-        print_diagnostic!("checking for earlier uses of each id back to the horizon {horizon}");
-    }
-}
-
-/// What `status` looks up.
+/// What `status` looks up, or `cancel` cancels.
 enum Query {
-    Rows(Vec<Row>),
-    Key {
-        reference: String,
-        key: LookupKey,
-        date_ms: Option<u64>,
-    },
+    Rows { rows: Vec<Row>, batch_id: Option<String> },
+    Id(IdQuery),
 }
 
-async fn run_status(arguments: StatusArguments) -> Result<(Summary, Network)> {
-    let (network, query, writer) = spawn_blocking(|| prepare_query(arguments)).await??;
-    let summary = match query {
-        Query::Rows(rows) => status::look_up_rows(&network, &rows, writer).await,
-        Query::Key {
-            reference,
-            key,
-            date_ms,
-        } => status::look_up_key(&network, &reference, key, date_ms, writer).await,
+async fn run_query(arguments: StatusArguments, is_cancellation: bool) -> Result<(Summary, Network)> {
+    let (network, query, writer) = spawn_blocking(move || prepare_query(arguments, is_cancellation)).await??;
+    let summary = match (query, is_cancellation) {
+        (Query::Rows { rows, .. }, false) => status::look_up_rows(&network, &rows, writer).await,
+        (Query::Rows { rows, batch_id }, true) => submit::cancel_rows(&network, &rows, batch_id.as_deref(), writer).await,
+        (Query::Id(query), false) => status::look_up_id(&network, &query, writer).await,
+        (Query::Id(query), true) => submit::cancel_id(&network, &query, writer).await,
     };
     Ok((summary?, network))
 }
 
-fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWriter)> {
-    let StatusArguments {
-        file: path,
-        id,
-        expires_at_ms,
-        common,
-    } = arguments;
-    let network = common.network.load_network()?;
-    update_configuration(&network)?;
-    let options = common.input.into_options(&network);
+fn prepare_query(arguments: StatusArguments, is_cancellation: bool) -> Result<(Network, Query, ResultWriter)> {
+    let StatusArguments { file: path, id, expires_at_ms, common } = arguments;
+    let network = common.network.load_current_network()?;
+    let configuration = network.get_configuration();
+    // The cancellation of an altered reference would leave its original payable.
+    let options = InputOptions {
+        is_lookup: !is_cancellation,
+        ..common.input.into_options(&network)
+    };
     let result_paths = ResultPaths {
         results: common.output,
         receipts: common.receipts,
     };
     if let Some(path) = path {
-        let rows = status::read_lookup_rows(&path, &network.get_configuration(), &options)
+        let rows = status::read_lookup_rows(&path, &configuration, &options)
             .map_err(|error| mark_unknown_member(&network, error))?;
         let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
-        print_horizon(&rows, &network.get_configuration());
-        return Ok((network, Query::Rows(rows), writer));
+        let batch_id = options.batch_id;
+        return Ok((network, Query::Rows { rows, batch_id }, writer));
     }
     let reference = id.as_deref().unwrap_or_default().trim();
     ensure!(!reference.is_empty(), InvalidInput(EMPTY_ID_MESSAGE.into()));
-    let key = TransferKey {
-        debtor_member: options.member.context(InvalidInput(
-            "--member is required, because the config file has no key_file".into(),
-        ))?,
-        id: delmora_banking::reference::parse_lookup_reference(
-            reference,
-            options.ignores_leading_zeros,
-        )
-        .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
+    let parse_id = match is_cancellation {
+        true => parse_reference,
+        false => parse_lookup_reference,
     };
-    let member = key.debtor_member;
+    let key = TransferKey {
+        debtor_member: resolve_member(&network, options.member)?,
+        id: parse_id(reference, options.ignores_leading_zeros)
+            .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
+    };
+    let apply_date = |date_ms| compute_expiry_ms(date_ms, expires_at_ms.unwrap_or(0), configuration.get_parameters());
+    let expires_at_ms = options.date_ms.map(apply_date).or(expires_at_ms);
+    let query = Query::Id(IdQuery {
+        reference: reference.into(),
+        key: LookupKey { key, expires_at_ms },
+        date_ms: options.date_ms,
+    });
+    let writer = ResultWriter::create(&network, &result_paths, 1)?;
+    Ok((network, query, writer))
+}
+
+/// Returns `member`, or else the default member, if it exists.
+fn resolve_member(network: &Network, member: Option<MemberId>) -> Result<MemberId> {
+    let member = (member.or(network.get_default_member())).context(InvalidInput(
+        "--member is required, because the config file has no key_file".into(),
+    ))?;
     if network.get_configuration().find_member(member).is_none() {
         let error = UnknownMemberError(format!("--member: member {member} does not exist"));
-        return Err(mark_unknown_member(
-            &network,
-            InvalidInput::mark_error(error.into()),
-        ));
+        return Err(mark_unknown_member(network, InvalidInput::mark_error(error.into())));
     }
-    let key = LookupKey { key, expires_at_ms };
-    let writer = ResultWriter::create(&network, &result_paths, 1)?;
-    let query = Query::Key {
-        reference: reference.into(),
-        key,
-        date_ms: options.date_ms,
+    Ok(member)
+}
+
+async fn run_migrate(arguments: MigrateArguments) -> Result<()> {
+    let load_network = move || {
+        let network = arguments.network.load_current_network()?;
+        anyhow::Ok((resolve_member(&network, arguments.member.map(MemberId))?, network))
     };
-    Ok((network, query, writer))
+    let (member, network) = spawn_blocking(load_network).await??;
+    submit::migrate_member(&network, member).await?;
+    print_line!("member {member} is migrated");
+    Ok(())
 }

@@ -325,7 +325,7 @@ fn print_unpaid_report(
         .count();
     ensure!(
         unproved_count == 0,
-        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from the first slot until after a row's deadline, and --config, whose validators prove the time since; otherwise it is at most not_paid_in_period",
+        "{unproved_count} of {} rows are not proved unpaid for ever; that needs the statement of a party from the first slot, --config, whose validators prove the time since, and the debtor's `delmora transfer cancel`, without which a renewal can still pay a row",
         report.rows.len()
     );
     Ok(())

@@ -1,0 +1,262 @@
+//! The markers of a file whose ids derive from `--batch-id` and the content of its rows (F2).
+//!
+//! An edited row has a new id, so the ledger alone would pay it beside its original. The markers of a name
+//! form a chain, in which each file contains the previous one. A row is signed only if one of them is its file's.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use delmora_client::{Client, PaymentResult, PaymentStatus};
+use delmora_types::api::EvidenceVerifier;
+use delmora_types::{
+    Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, TransferKey, make_batch_marker_id,
+};
+use futures_util::future::try_join_all;
+use tokio::sync::OnceCell;
+
+use crate::error::{InvalidInput, OutcomeOpen};
+use crate::input::{Row, compute_horizon_ms, iter_content_ids};
+use crate::network::Network;
+use crate::range::{Range, find_first_slot};
+use crate::reference::normalize_text;
+use crate::row_result::describe_content;
+use crate::statement::{StatementReader, list_unsigned_transfers};
+use crate::time::TimeMs;
+
+const DRY_RUN_ADVICE: &str = "To pay the rest, run the file exactly as it was first submitted with --dry-run, and submit that output without --batch-id: it has the same ids, so no row is paid twice";
+
+/// What a run may do with the rows of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Permission {
+    Sign,
+    /// The batch has no marker, and needs none, because the id of every row is used.
+    LookUp,
+}
+
+/// Returns the marker of `rows`, which does not depend on their order, dates or deadlines. It is a stored format.
+fn build_marker<'a>(rows: impl Iterator<Item = &'a Row>) -> Marker {
+    let mut fingerprints =
+        Vec::from_iter(rows.map(|row| Fingerprints::compute(row.unsigned.as_ref()).undated));
+    fingerprints.sort_unstable();
+    Marker::Batch {
+        row_count: fingerprints.len() as u64,
+        digest: Hash::compute_in_domain("delmora/v4/batch-rows", &[fingerprints.as_flattened()]),
+    }
+}
+
+/// What a lookup shows about the id of one row.
+#[derive(Clone, Debug)]
+enum RowUse {
+    Used(Slot),
+    Unused,
+    Undecided(String),
+}
+
+pub(crate) struct Batch<'a> {
+    network: &'a Network,
+    client: &'a Client,
+    name: &'a str,
+    rows: &'a [Row],
+    marker: Marker,
+    /// The rows are to be cancelled, which is safe for a batch that was paid in part without a marker.
+    is_cancellation: bool,
+    uses: OnceCell<Vec<RowUse>>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(
+        (network, client): (&'a Network, &'a Client),
+        name: &'a str,
+        rows: &'a [Row],
+        is_cancellation: bool,
+    ) -> Self {
+        Self {
+            network,
+            client,
+            name,
+            rows,
+            marker: build_marker(rows.iter()),
+            is_cancellation,
+            uses: OnceCell::new(),
+        }
+    }
+
+    /// Obtains the file's marker for each debtor in `secret_keys`, or refuses the file.
+    pub async fn acquire_markers(&self, secret_keys: &BTreeMap<MemberId, SecretKey>) -> Result<Permission> {
+        if self.network.verifier.get_switch_slot().is_none() {
+            ensure!(
+                self.is_every_id_used().await?,
+                "the file has unpaid rows, and --batch-id needs protocol version 4, whose ledger refuses an edited file. Wait for that version. {DRY_RUN_ADVICE}"
+            );
+            return Ok(Permission::LookUp);
+        }
+        let mut claims = secret_keys.iter().map(|(debtor, key)| self.acquire_marker(*debtor, key));
+        // The lowest debtor decides a race, so that two files do not take one marker each.
+        if let Some(claim) = claims.next()
+            && claim.await? == Permission::LookUp
+        {
+            return Ok(Permission::LookUp);
+        }
+        let permissions = try_join_all(claims).await?;
+        Ok(match permissions.contains(&Permission::LookUp) {
+            true => Permission::LookUp,
+            false => Permission::Sign,
+        })
+    }
+
+    async fn acquire_marker(&self, debtor_member: MemberId, secret_key: &SecretKey) -> Result<Permission> {
+        let mut previous = None;
+        for number in 0.. {
+            let id = make_batch_marker_id(&normalize_text(self.name), number);
+            let look_up_marker = || self.client.look_up_marker(TransferKey { debtor_member, id });
+            // A false `None` is harmless, because the ledger decides the submission.
+            let (stored, _) = match (look_up_marker().await?, &previous) {
+                (Some(found), _) => found,
+                (None, Some((row_count, marker))) if !self.contains_rows(*row_count, marker).await? => {
+                    // Another run may have taken this marker and paid rows during the check.
+                    (look_up_marker().await?).ok_or_else(|| self.describe_refusal(*row_count))?
+                }
+                (None, _) => {
+                    if previous.is_none()
+                        && let Some(permission) = self.check_unmarked_rows(debtor_member).await?
+                    {
+                        return Ok(permission);
+                    }
+                    let body = self.marker.to_body(debtor_member, id);
+                    (self.client.submit_marker(&body, secret_key).await)
+                        .with_context(|| format!("the marker of --batch-id {:?} has no receipt", self.name))?
+                }
+            };
+            match stored.as_ref().get_marker() {
+                Some(marker) if marker == self.marker => break,
+                Some(Marker::Batch { row_count, .. }) if row_count >= self.rows.len() as u64 => {
+                    return Err(self.describe_refusal(row_count));
+                }
+                Some(marker @ Marker::Batch { row_count, .. }) => previous = Some((row_count, marker)),
+                // Every run skips an id that another kind of body has used.
+                _ => {}
+            }
+        }
+        Ok(Permission::Sign)
+    }
+
+    fn describe_refusal(&self, row_count: u64) -> anyhow::Error {
+        let advice = match self.is_cancellation {
+            true => "Pass the submitted file, or cancel single rows with the --id that `delmora transfer status --output` lists for it",
+            false => "Submit that file unchanged. New rows go after its last row. To replace a row, cancel it with `delmora transfer cancel --id`, and append its replacement only if it is `cancelled`",
+        };
+        anyhow::anyhow!(InvalidInput(format!(
+            "--batch-id {:?} names a file of {row_count} rows, and this file of {} rows neither equals nor extends it. Nothing was sent, because an edited row has a new id and would be paid beside its original. {advice}",
+            self.name,
+            self.rows.len()
+        )))
+    }
+
+    /// A digest identifies a subset only if that is guessed: it is the first rows, or those whose ids are used.
+    async fn contains_rows(&self, row_count: u64, marker: &Marker) -> Result<bool> {
+        if build_marker(self.rows.iter().take(row_count as usize)) == *marker {
+            return Ok(true);
+        }
+        let uses = self.look_up_uses().await?;
+        let used_rows = (self.rows.iter().zip(uses))
+            .filter_map(|(row, row_use)| matches!(row_use, RowUse::Used(_)).then_some(row));
+        if build_marker(used_rows) == *marker {
+            return Ok(true);
+        }
+        self.require_decided_uses(uses).map(|()| false)
+    }
+
+    async fn look_up_uses(&self) -> Result<&[RowUse]> {
+        let look_up_rows = async || {
+            let mut uses = vec![RowUse::Unused; self.rows.len()];
+            let record_use = |index: usize, result: PaymentResult| {
+                uses[index] = match result.applied {
+                    Some((_, finality)) => RowUse::Used(finality.slot),
+                    None if result.status == PaymentStatus::Indeterminate => RowUse::Undecided(result.reason),
+                    None => RowUse::Unused,
+                };
+                anyhow::Ok(())
+            };
+            (self.client.look_up_payments(self.rows.iter().map(Row::to_payment), record_use)).await?;
+            anyhow::Ok(uses)
+        };
+        Ok(self.uses.get_or_try_init(look_up_rows).await?)
+    }
+
+    fn require_decided_uses(&self, uses: &[RowUse]) -> Result<()> {
+        for (row, row_use) in self.rows.iter().zip(uses) {
+            if let RowUse::Undecided(reason) = row_use {
+                bail!(OutcomeOpen(format!(
+                    "nothing was sent, because no validator can tell whether line {} is paid: {reason}",
+                    row.line
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_every_id_used(&self) -> Result<bool> {
+        let uses = self.look_up_uses().await?;
+        Ok(uses.iter().all(|row_use| matches!(row_use, RowUse::Used(_))))
+    }
+
+    /// Checks a name without a marker against the payments before protocol version 4, which has none.
+    /// Returns `None` if the name is free.
+    async fn check_unmarked_rows(&self, debtor: MemberId) -> Result<Option<Permission>> {
+        let Some(switch_slot) = (self.network.verifier.get_switch_slot()).filter(|slot| *slot > Slot(1)) else {
+            return Ok(None);
+        };
+        let uses = self.look_up_uses().await?;
+        let is_earlier_use = |row_use: &RowUse| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot);
+        let paid_index = uses.iter().position(is_earlier_use);
+        if paid_index.is_some() && self.is_every_id_used().await? {
+            return Ok(Some(Permission::LookUp));
+        }
+        self.require_decided_uses(uses)?;
+        let evidence = match (self.find_omitted_payment(debtor, switch_slot).await?, paid_index) {
+            (Some(description), _) => format!("{description}, which this file lacks"),
+            (None, Some(_)) if self.is_cancellation => return Ok(Some(Permission::Sign)),
+            (None, Some(index)) => format!("line {} is paid, and other rows are not", self.rows[index].line),
+            (None, None) => return Ok(None),
+        };
+        bail!(InvalidInput(format!(
+            "--batch-id {:?} was used before protocol version 4, so the ledger cannot tell whether the file was edited since: {evidence}. Nothing was sent. {DRY_RUN_ADVICE}",
+            self.name
+        )))
+    }
+
+    /// Describes a payment under this name that the file lacks, from the horizon of its first date
+    /// until `switch_slot`. It reveals a file in which every paid row is edited.
+    async fn find_omitted_payment(&self, debtor: MemberId, switch_slot: Slot) -> Result<Option<String>> {
+        let configuration = self.client.get_configuration();
+        let dates_ms = self.rows.iter().filter_map(|row| row.previous_date_ms.or(row.date_ms));
+        let horizon_ms = dates_ms.min().map_or(0, |date_ms| compute_horizon_ms(date_ms, configuration.get_parameters()));
+        let finalized_slot = self.client.get_finalized_slot().await?;
+        let first_slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
+            .max(configuration.get_last_version_1_slot().next());
+        if first_slot >= switch_slot {
+            return Ok(None);
+        }
+        let range = Range {
+            from_slot: Some(first_slot),
+            to_slot: Some(switch_slot.saturating_sub(1)),
+            ..Range::default()
+        };
+        let ids: HashSet<_> = self.rows.iter().map(|row| row.get_key().id).collect();
+        let mut reader = StatementReader::open(self.client, debtor, range).await?;
+        while let Some(part) = reader.read_part().await? {
+            for slot in part.iter_slots() {
+                let omitted = list_unsigned_transfers(slot).into_iter().find(|transfer| {
+                    let body = transfer.as_ref().to_body();
+                    body.debtor_member == debtor
+                        && iter_content_ids(&body, self.name).find(|id| !ids.contains(id)) == Some(body.id)
+                });
+                if let Some(transfer) = omitted {
+                    let content = describe_content(transfer.as_ref());
+                    return Ok(Some(format!("slot {} paid {content}", slot.slot)));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

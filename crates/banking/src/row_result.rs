@@ -1,0 +1,249 @@
+//! The status of one row, and the wording of the client's result for it.
+
+use delmora_client::{LookupKey, Payment, PaymentResult, PaymentStatus};
+use delmora_types::api::Verdict;
+use delmora_types::{Parameters, Receipt, Slot, Transfer, TransferKey, TransferRef};
+use uuid::Uuid;
+
+use crate::amount::describe_amount;
+use crate::comparison::iter_differences;
+use crate::input::{Column, Row};
+use crate::time::TimeMs;
+
+/// The state of one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RowStatus {
+    /// A verified receipt proves the row.
+    Finalized,
+    /// As `Finalized`, in a slot that was final before this submission began.
+    AlreadyFinalized,
+    /// A cancel marker used its id.
+    Cancelled,
+    /// An equal transfer with this id took effect before the row's date.
+    PaidBeforeDate,
+    /// The id took effect with other content.
+    Conflict,
+    /// The row's deadline passed before it took effect.
+    Expired {
+        /// Whether the id is dated and its range has ended. Otherwise another attempt can use it.
+        is_final: bool,
+    },
+    /// This attempt is not admitted.
+    Rejected,
+    /// The debtor has used its quota of permanent ids.
+    OverQuota,
+    /// The debtor has not imported the ids that it used before protocol version 4.
+    Unmigrated,
+    /// The transfer was sent and may still take effect.
+    Pending,
+    /// The validators have no record of the id. That is no proof, and the row may still take effect.
+    Unknown,
+    /// No validator can tell whether the transfer took effect.
+    Indeterminate,
+    /// This run did not send the row. Another run may have.
+    NotSent,
+}
+
+impl RowStatus {
+    /// Returns the name in result files.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Finalized => "finalized",
+            Self::AlreadyFinalized => "already_finalized",
+            Self::Cancelled => "cancelled",
+            Self::PaidBeforeDate => "paid_before_date",
+            Self::Conflict => "conflict",
+            Self::Expired { .. } => "expired",
+            Self::Rejected => "rejected",
+            Self::OverQuota => "over_quota",
+            Self::Unmigrated => "unmigrated",
+            Self::Pending => "pending",
+            Self::Unknown => "unknown",
+            Self::Indeterminate => "indeterminate",
+            Self::NotSent => "not_sent",
+        }
+    }
+
+    /// Returns whether a receipt proves that the row is paid.
+    pub fn is_finalized(self) -> bool {
+        matches!(self, Self::Finalized | Self::AlreadyFinalized)
+    }
+
+    /// Returns whether the status is proved and never changes (I5).
+    pub fn is_final(self) -> bool {
+        use RowStatus::*;
+        self.is_finalized()
+            || matches!(self, Cancelled | PaidBeforeDate | Conflict | Expired { is_final: true })
+    }
+}
+
+impl From<PaymentStatus> for RowStatus {
+    fn from(status: PaymentStatus) -> Self {
+        match status {
+            PaymentStatus::Finalized => Self::Finalized,
+            PaymentStatus::Conflict => Self::Conflict,
+            PaymentStatus::Cancelled => Self::Cancelled,
+            PaymentStatus::PaidBeforeDate => Self::PaidBeforeDate,
+            PaymentStatus::Expired { is_final } => Self::Expired { is_final },
+            PaymentStatus::Pending => Self::Pending,
+            PaymentStatus::Unknown => Self::Unknown,
+            PaymentStatus::Indeterminate => Self::Indeterminate,
+            PaymentStatus::OverQuota => Self::OverQuota,
+            PaymentStatus::Unmigrated => Self::Unmigrated,
+            PaymentStatus::Rejected => Self::Rejected,
+        }
+    }
+}
+
+/// What a command is asked about: a row, or an `--id` without content.
+#[derive(Clone, Copy, Debug)]
+pub enum Subject<'a> {
+    /// A row of a file.
+    Row(&'a Row),
+    /// An id, which any content matches.
+    Id(&'a IdQuery),
+}
+
+/// The arguments that name a payment without its content.
+#[derive(Clone, Debug)]
+pub struct IdQuery {
+    /// The `--id` as written.
+    pub reference: String,
+    /// The debtor, the id and the deadline, if one is known.
+    pub key: LookupKey,
+    /// The `--date`.
+    pub date_ms: Option<u64>,
+}
+
+impl<'a> Subject<'a> {
+    /// Returns the line, the reference and the key under which the result is reported.
+    pub(crate) fn get_label(self) -> (u64, &'a str, TransferKey) {
+        match self {
+            Self::Row(row) => (row.line, &row.reference, row.get_key()),
+            Self::Id(query) => (1, &query.reference, query.key.key),
+        }
+    }
+
+    pub(crate) fn to_payment(self) -> Payment {
+        match self {
+            Self::Row(row) => row.to_payment(),
+            Self::Id(query) => Payment {
+                date_ms: query.date_ms,
+                ..query.key.into()
+            },
+        }
+    }
+}
+
+pub(crate) struct RowResult {
+    pub status: RowStatus,
+    pub slot: Option<Slot>,
+    pub reason: String,
+    /// The receipt of the row's payment or cancellation.
+    pub proof: Option<(Transfer, Receipt)>,
+}
+
+impl RowResult {
+    pub fn new(status: RowStatus, reason: impl Into<String>) -> Self {
+        Self {
+            status,
+            slot: None,
+            reason: reason.into(),
+            proof: None,
+        }
+    }
+
+    /// Converts the client's `result` for `subject`.
+    pub fn from_payment(subject: Subject<'_>, result: PaymentResult, parameters: &Parameters) -> Self {
+        let Some((transfer, finality)) = result.applied else {
+            return convert_unused(subject, result, parameters);
+        };
+        let (applied, timestamp_ms) = (transfer.as_ref(), finality.receipt.header.timestamp_ms);
+        let (mut status, mut reasons) = (RowStatus::from(result.status), Vec::new());
+        match (subject, status) {
+            (_, RowStatus::Cancelled) => {}
+            (Subject::Id(_), _) => reasons.push(describe_content(applied)),
+            (Subject::Row(row), RowStatus::Conflict) => {
+                reasons.extend(describe_differences(row, applied));
+                // The row is from a CSV export, which escapes text.
+                if reasons.is_empty() {
+                    status = match row.classify_id_use(applied, timestamp_ms, parameters) {
+                        Verdict::Finalized => RowStatus::Finalized,
+                        _ => RowStatus::PaidBeforeDate,
+                    };
+                }
+            }
+            _ => {}
+        }
+        let time = TimeMs(timestamp_ms);
+        match status {
+            RowStatus::PaidBeforeDate => reasons.push(format!(
+                "its id was paid at {time}, before its date, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date. Otherwise it is unpaid"
+            )),
+            RowStatus::Finalized if applied.get_key() != subject.get_label().2 => reasons.push(format!(
+                "it was paid at {time} by its renewal, which has the id {}",
+                Uuid::from_bytes(applied.get_id())
+            )),
+            _ => {}
+        }
+        Self {
+            status,
+            slot: Some(finality.slot),
+            reason: reasons.join("; "),
+            // A receipts file confirms its rows, so it gets no receipt of another payment.
+            proof: matches!(status, RowStatus::Finalized | RowStatus::Cancelled)
+                .then_some((transfer, finality.receipt)),
+        }
+    }
+}
+
+/// Converts a `result` that rests on no receipt.
+fn convert_unused(subject: Subject<'_>, result: PaymentResult, parameters: &Parameters) -> RowResult {
+    const RENEWAL_ADVICE: &str = "renew it with --date NEW and its first date as --previous-date";
+    let get_deadline = || {
+        let payment = subject.to_payment();
+        let window_ms = parameters.get_deduplication_window_ms();
+        let expiry_ms = payment.compute_expiry_ms(parameters)?;
+        payment.get_key().get_deadline_ms(expiry_ms, window_ms).map(TimeMs)
+    };
+    let reason = match result.status {
+        PaymentStatus::Expired { is_final: true } => format!(
+            "its id is a UUIDv7 whose range has ended unpaid. To pay it, {RENEWAL_ADVICE}; `delmora transfer cancel` excludes such a renewal"
+        ),
+        PaymentStatus::Expired { is_final: false } => format!(
+            "it was not paid by its deadline{}, but its id can still be used: {RENEWAL_ADVICE}, or run `delmora transfer cancel` before paying in another way",
+            get_deadline().map(|time| format!(", {time}")).unwrap_or_default()
+        ),
+        PaymentStatus::Unknown if result.was_submitted => {
+            return RowResult::new(RowStatus::Pending, result.reason);
+        }
+        _ => result.reason,
+    };
+    RowResult::new(result.status.into(), reason)
+}
+
+fn describe_differences(row: &Row, applied: TransferRef<'_>) -> Option<String> {
+    let differences = iter_differences(Column::iter_body_fields(), row.unsigned.as_ref(), applied)
+        .map(|(column, file_value, ledger_value)| {
+            let name = column.get_name();
+            format!("{name} is {file_value:?} in the file and {ledger_value:?} in the ledger")
+        });
+    Some(Vec::from_iter(differences).join(", ")).filter(|text| !text.is_empty())
+}
+
+pub(crate) fn describe_key(key: TransferKey) -> String {
+    format!("transfer {} of member {}", Uuid::from_bytes(key.id), key.debtor_member)
+}
+
+pub(crate) fn describe_content(transfer: TransferRef<'_>) -> String {
+    if transfer.is_marker() {
+        return format!("the marker {}", transfer.get_currency());
+    }
+    format!(
+        "{} to member {}, account {:?}, remittance {:?}",
+        describe_amount(transfer.get_amount_minor().into(), transfer.get_currency()),
+        transfer.get_creditor_member(),
+        transfer.get_creditor_account(),
+        transfer.get_remittance()
+    )
+}
