@@ -1,7 +1,9 @@
 //! Transfer files, and the banking commands against a mock network.
 
+mod batches;
 mod cut_files;
 mod files;
+mod fixture;
 mod misreads;
 mod model;
 mod payments;

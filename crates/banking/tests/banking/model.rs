@@ -1,108 +1,148 @@
-//! Seeded sequences of dates, renewals, repeats, edits, halts and faulty validators, for payments that
-//! share one id. The windows pass in real time, and no assertion depends on a command's speed.
+//! Seeded sequences of submissions, edits, renewals, cancellations, crashes, halts and faulty validators, by
+//! machines without shared state. The windows pass in real time, and no assertion depends on a command's speed.
 
-mod advice;
-
-use std::collections::HashMap;
-use std::mem::replace;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use delmora_banking::error::OutcomeOpen;
+use delmora_banking::error::{InvalidInput, OutcomeOpen};
 use delmora_banking::input::Row;
-use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
-use delmora_banking::status::{look_up_key, look_up_rows};
-use delmora_banking::submit::{SubmitOptions, submit_rows};
+use delmora_banking::results::{ResultPaths, ResultWriter};
+use delmora_banking::row_result::RowStatus;
+use delmora_banking::status::look_up_rows;
+use delmora_banking::submit::{cancel_rows, submit_rows};
+use delmora_client::make_dated_id;
 use delmora_client::mock::Behavior;
+use delmora_types::TransferBody;
 use delmora_types::api::TransferStatus;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Outcome, Slot};
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use super::fixture::list_applied_bodies;
 use super::*;
 
 const WINDOW_MS: u64 = 1600;
 const SEED_COUNT: u64 = 24;
-const STEP_COUNT: usize = 30;
+const STEP_COUNT: usize = 40;
 /// The bank lists 3 of 7 validators, and up to f = 2 of those are faulty.
 const LISTED_COUNT: usize = 3;
+/// The amount of a row, and of its edit.
+const AMOUNTS_MINOR: [u64; 2] = [5, 6];
 
-/// One intended payment. All have the same id.
+/// One row, whose remittance names the debt that it settles.
 struct Payment {
+    debt_number: usize,
+    /// Empty for a row of the batch `batch_id`.
+    reference: String,
+    batch_id: Option<String>,
     /// The first date, then those of its renewals.
     dates_ms: Vec<u64>,
-    reuses_ids: bool,
+    is_replaced: bool,
 }
 
-/// A command that ended with the exit status 0 or 1.
-struct Answer {
-    step: usize,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Operation {
+    Submit,
+    LookUp,
+    Cancel,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Command {
+    operation: Operation,
     payment_index: usize,
-    /// `None` for `status --id`, which compares no content.
-    amount_minor: Option<u64>,
-    is_confirmed: bool,
-    description: String,
+    date_index: usize,
+    /// Whether a later date comes with `--previous-date`.
+    has_previous_date: bool,
+    amount_minor: u64,
+    /// The process is killed after this time.
+    lifetime: Duration,
 }
 
 struct Model {
     mock: MockNetwork,
-    network: Network,
     random: StdRng,
     payments: Vec<Payment>,
-    answers: Vec<Answer>,
-    /// The first step after which a validator had received each expiry and amount.
-    sending_steps: HashMap<(u64, u64), usize>,
-    _state_directory: tempfile::TempDir,
+    /// The commands that reported a final status.
+    answers: Vec<(Command, RowStatus)>,
+    timeout: Duration,
 }
 
 impl Model {
-    async fn start(seed: u64) -> Self {
-        let mock = MockNetwork::start_with_window(7, WINDOW_MS).await;
-        let state_directory = tempfile::tempdir().unwrap();
-        let mut network = Network {
-            state_directory: state_directory.path().into(),
-            ..connect_network(&mock)
+    /// Returns a current date that no other payment has.
+    async fn generate_date_ms() -> u64 {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        get_unix_time_ms()
+    }
+
+    async fn add_payment(&mut self, debt_number: usize) {
+        let (date_ms, name) = (Self::generate_date_ms().await, format!("P{}", self.payments.len()));
+        let (reference, batch_id) = match self.random.random_range(0..3) {
+            0 => (name, None),
+            1 => (uuid::Uuid::from_bytes(make_dated_id(date_ms, &name).unwrap()).to_string(), None),
+            _ => (String::new(), Some(name)),
         };
-        network.client_config.endpoints.truncate(LISTED_COUNT);
-        network.set_timeout(Duration::from_millis(250));
-        Self {
-            mock,
-            network,
-            random: StdRng::seed_from_u64(seed),
-            payments: Vec::new(),
-            answers: Vec::new(),
-            sending_steps: HashMap::new(),
-            _state_directory: state_directory,
-        }
+        self.payments.push(Payment {
+            debt_number,
+            reference,
+            batch_id,
+            dates_ms: vec![date_ms],
+            is_replaced: false,
+        });
     }
 
-    fn parse_rows(&self, amount_minor: u64, date_ms: u64) -> Vec<Row> {
-        self.parse_reference_rows("A", amount_minor, date_ms)
-    }
-
-    fn parse_reference_rows(&self, reference: &str, amount_minor: u64, date_ms: u64) -> Vec<Row> {
-        let text =
-            format!("id,creditor_member,amount_minor,currency\n{reference},1,{amount_minor},EUR\n");
+    fn parse_rows(&self, command: Command) -> Vec<Row> {
+        let payment = &self.payments[command.payment_index];
+        let text = format!(
+            "id,creditor_member,amount_minor,currency,creditor_account,remittance\n{},1,{},EUR,P{},D{}\n",
+            payment.reference, command.amount_minor, command.payment_index, payment.debt_number
+        );
+        let is_renewal = command.operation == Operation::Submit && command.date_index > 0 && command.has_previous_date;
         let options = InputOptions {
-            date_ms: Some(date_ms),
+            date_ms: Some(payment.dates_ms[command.date_index]),
+            previous_date_ms: is_renewal.then_some(payment.dates_ms[0]),
+            batch_id: payment.batch_id.clone(),
             ..get_default_options()
         };
         (TransferFile::parse(text.as_bytes(), &self.mock.keys.genesis, &options).unwrap()).rows
     }
 
-    fn create_writer(&self) -> ResultWriter {
-        ResultWriter::create(&self.network, &ResultPaths::default(), 0).unwrap()
+    /// Runs `command` on a new machine. Returns `None` if it is killed, fails or refuses the file.
+    async fn run_command(&self, command: Command) -> Option<RowStatus> {
+        let mut network = connect_network(&self.mock);
+        network.client_config.endpoints.truncate(LISTED_COUNT);
+        network.set_timeout(self.timeout);
+        let (rows, batch_id) = (self.parse_rows(command), self.payments[command.payment_index].batch_id.as_deref());
+        let writer = ResultWriter::create(&network, &ResultPaths::default(), 0).unwrap();
+        let run = async {
+            match command.operation {
+                Operation::Submit => submit_rows(&network, &rows, batch_id, writer).await,
+                Operation::LookUp => look_up_rows(&network, &rows, writer).await,
+                Operation::Cancel => cancel_rows(&network, &rows, batch_id, writer).await,
+            }
+        };
+        match tokio::time::timeout(command.lifetime, run).await.ok()? {
+            Ok(summary) => summary.counts.into_keys().next(),
+            Err(error) => {
+                let is_refusal = error.is::<InvalidInput>() && batch_id.is_some();
+                assert!(is_refusal || error.is::<OutcomeOpen>() || command.operation == Operation::LookUp, "{error:#}");
+                None
+            }
+        }
     }
 
-    fn record_sent_transfers(&mut self, step: usize) {
-        for transfer in
-            (0..LISTED_COUNT).flat_map(|index| self.mock.list_submitted_transfers(index))
-        {
-            let transfer = transfer.as_ref();
-            let content = (transfer.get_expires_at_ms(), transfer.get_amount_minor());
-            self.sending_steps.entry(content).or_insert(step);
+    fn generate_command(&mut self, payment_index: usize) -> Command {
+        use Operation::*;
+        let (random, date_count) = (&mut self.random, self.payments[payment_index].dates_ms.len());
+        Command {
+            operation: *[Submit, Submit, Submit, LookUp, LookUp, Cancel].choose(random).unwrap(),
+            payment_index,
+            date_index: random.random_range(0..=date_count).min(date_count - 1),
+            has_previous_date: random.random_bool(0.8),
+            amount_minor: AMOUNTS_MINOR[usize::from(random.random_bool(0.2))],
+            lifetime: Duration::from_millis(if random.random_bool(0.2) { random.random_range(0..80) } else { 60_000 }),
         }
     }
 
@@ -111,164 +151,49 @@ impl Model {
             Behavior::Honest,
             Behavior::Unavailable,
             Behavior::CutOff(self.mock.get_finalized_slot()),
-            Behavior::FirstUses,
-            Behavior::HiddenLaterUses,
+            Behavior::Withholding,
             Behavior::SkippedReceipts,
+            Behavior::ShortAbsences,
             Behavior::FixedStatus(TransferStatus::Pending),
             Behavior::FixedStatus(TransferStatus::Expired),
+            Behavior::FixedStatus(TransferStatus::Cancelled),
             Behavior::FixedStatus(TransferStatus::Unknown),
             Behavior::FixedStatus(TransferStatus::Indeterminate),
         ];
         let honest_index = self.random.random_range(0..LISTED_COUNT);
         for index in 0..LISTED_COUNT {
             let behavior = *behaviors.choose(&mut self.random).unwrap();
-            let is_honest = index == honest_index;
-            (self.mock).set_behavior(
-                index,
-                if is_honest {
-                    Behavior::Honest
-                } else {
-                    behavior
-                },
-            );
+            self.mock.set_behavior(index, if index == honest_index { Behavior::Honest } else { behavior });
         }
     }
 
-    /// Returns a current date that no other payment has.
-    async fn generate_date_ms() -> u64 {
-        tokio::time::sleep(Duration::from_millis(2)).await;
-        get_unix_time_ms()
-    }
-
-    fn record_answer(
-        &mut self,
-        step: usize,
-        payment_index: usize,
-        amount_minor: Option<u64>,
-        summary: Summary,
-    ) {
-        if !summary.has_open_rows() {
-            self.answers.push(Answer {
-                step,
-                payment_index,
-                amount_minor,
-                is_confirmed: summary.count_unfinalized() == 0,
-                description: summary.to_string(),
-            });
-        }
-    }
-
-    /// Submits the payment at `index` under its date at `date_index`.
-    async fn submit_payment(
-        &mut self,
-        step: usize,
-        index: usize,
-        date_index: usize,
-        amount_minor: u64,
-    ) {
-        let Payment {
-            dates_ms,
-            reuses_ids,
-        } = &self.payments[index];
-        let rows = self.parse_rows(amount_minor, dates_ms[date_index]);
-        let options = SubmitOptions {
-            previous_date_ms: (date_index > 0).then_some(dates_ms[0]),
-            reuses_ids: *reuses_ids,
-            batch_id: None,
-        };
-        let result = submit_rows(&self.network, &rows, &options, self.create_writer()).await;
-        match result {
-            Ok(summary) => self.record_answer(step, index, Some(amount_minor), summary),
-            Err(error) => assert!(error.is::<OutcomeOpen>(), "{error:#}"),
-        }
-    }
-
-    /// Sends a new payment after the id's retention, and looks it up from a machine without records
-    /// while the chain is halted or every listed validator lags.
-    async fn look_up_reused_id(&mut self, step: usize) {
-        self.mock.set_halted(false);
-        tokio::time::sleep(Duration::from_millis(WINDOW_MS)).await;
-        let (date_ms, slot) = (
-            Self::generate_date_ms().await,
-            self.mock.get_finalized_slot(),
-        );
-        self.payments.push(Payment {
-            dates_ms: vec![date_ms],
-            reuses_ids: true,
-        });
-        let (index, is_halted) = (self.payments.len() - 1, self.random.random_bool(0.5));
-        self.mock.set_halted(is_halted);
-        self.submit_payment(step, index, 0, 5).await;
-        for listed_index in (0..LISTED_COUNT).filter(|_| !is_halted) {
-            self.mock.set_behavior(listed_index, Behavior::CutOff(slot));
-        }
-        let other_directory = tempfile::tempdir().unwrap();
-        let own_path = replace(
-            &mut self.network.state_directory,
-            other_directory.path().into(),
-        );
-        let rows = self.parse_rows(5, date_ms);
-        if let Ok(summary) = look_up_rows(&self.network, &rows, self.create_writer()).await {
-            self.record_answer(step, index, Some(5), summary);
-        }
-        self.network.state_directory = own_path;
-        self.mock.set_halted(false);
-        self.change_behaviors();
-    }
-
-    async fn run_step(&mut self, step: usize) {
-        let action = self.random.random_range(0..21);
-        let amount_minor = if self.random.random_bool(0.15) { 6 } else { 5 };
-        if self.payments.is_empty() || action < 2 {
-            self.payments.push(Payment {
-                dates_ms: vec![Self::generate_date_ms().await],
-                reuses_ids: self.random.random_bool(0.5),
-            });
-            // Other files are first submitted late, or after their deadline.
-            if self.random.random_bool(0.5) {
-                (self.submit_payment(step, self.payments.len() - 1, 0, amount_minor)).await;
+    /// Runs one to three concurrent commands about one payment. A cancelled one is paid in another way.
+    async fn run_commands(&mut self, index: usize) {
+        let command_count = self.random.random_range(1..=3);
+        let commands = Vec::from_iter((0..command_count).map(|_| self.generate_command(index)));
+        let statuses = join_all(commands.iter().map(|command| self.run_command(*command))).await;
+        for (command, status) in commands.into_iter().zip(statuses) {
+            let Some(status) = status.filter(|status| status.is_final()) else {
+                continue;
+            };
+            self.answers.push((command, status));
+            if status == RowStatus::Cancelled && !std::mem::replace(&mut self.payments[index].is_replaced, true) {
+                self.add_payment(self.payments[index].debt_number).await;
             }
-            return;
         }
+    }
+
+    async fn run_step(&mut self) {
         let index = self.random.random_range(0..self.payments.len());
-        let date_count = self.payments[index].dates_ms.len();
-        match action {
-            2..6 => {
-                let date_index = self.random.random_range(0..date_count);
-                self.submit_payment(step, index, date_index, amount_minor)
-                    .await;
+        match self.random.random_range(0..20) {
+            0..3 => self.add_payment(self.payments.len()).await,
+            3..6 => {
+                self.payments[index].dates_ms.push(Self::generate_date_ms().await);
+                self.run_commands(index).await;
             }
-            6..9 => {
-                self.payments[index]
-                    .dates_ms
-                    .push(Self::generate_date_ms().await);
-                self.submit_payment(step, index, date_count, amount_minor)
-                    .await;
-            }
-            9..13 => {
-                let rows = self.parse_rows(amount_minor, self.payments[index].dates_ms[0]);
-                let (network, writer, key) = (
-                    &self.network,
-                    self.create_writer(),
-                    (&rows[0].unsigned).into(),
-                );
-                let (result, amount_minor) = match action {
-                    9 => (
-                        look_up_key(network, "A", key, rows[0].date_ms, writer).await,
-                        None,
-                    ),
-                    _ => (
-                        look_up_rows(network, &rows, writer).await,
-                        Some(amount_minor),
-                    ),
-                };
-                if let Ok(summary) = result {
-                    self.record_answer(step, index, amount_minor, summary);
-                }
-            }
-            13..15 => self.mock.set_halted(self.random.random_bool(0.4)),
-            15 => self.change_behaviors(),
-            20 => self.look_up_reused_id(step).await,
+            6..14 => self.run_commands(index).await,
+            14..16 => self.mock.set_halted(self.random.random_bool(0.4)),
+            16 => self.change_behaviors(),
             _ => {
                 let duration_ms = self.random.random_range(0..WINDOW_MS);
                 tokio::time::sleep(Duration::from_millis(duration_ms)).await;
@@ -276,119 +201,87 @@ impl Model {
         }
     }
 
-    /// Returns the expiry and amount of each transfer that took effect, once no other can.
-    async fn list_final_transfers(&self) -> Vec<(u64, u64)> {
+    /// Delivers every transfer that a validator received, and cancels each payment on an honest network.
+    async fn close_payments(&mut self) {
         self.mock.set_halted(false);
-        tokio::time::sleep(Duration::from_millis(WINDOW_MS)).await;
-        // The slots' start times pass every deadline.
-        self.mock.set_lag_ms(0).await;
-        let mut applied = Vec::new();
-        for slot in 1..=self.mock.get_finalized_slot().0 {
-            let block = self.mock.wait_for_block(Slot(slot)).await;
-            let transfers = block
-                .iter_outcomes()
-                .filter(|(_, outcome)| *outcome == Outcome::Applied);
-            applied.extend(
-                transfers.map(|(transfer, _)| {
-                    (transfer.get_expires_at_ms(), transfer.get_amount_minor())
-                }),
-            );
+        let received = Vec::from_iter((0..LISTED_COUNT).flat_map(|index| self.mock.list_submitted_transfers(index)));
+        (0..LISTED_COUNT).for_each(|index| self.mock.set_behavior(index, Behavior::Honest));
+        self.mock.finalize_transfers(&received).await;
+        self.timeout = Duration::from_secs(60);
+        for payment_index in 0..self.payments.len() {
+            let answer_count = self.answers.len();
+            for amount_minor in AMOUNTS_MINOR {
+                let command = Command {
+                    operation: Operation::Cancel,
+                    payment_index,
+                    date_index: 0,
+                    has_previous_date: false,
+                    amount_minor,
+                    lifetime: self.timeout,
+                };
+                if let Some(status) = self.run_command(command).await {
+                    assert!(status.is_final(), "{command:?}: {status:?}");
+                    self.answers.push((command, status));
+                }
+            }
+            assert!(self.answers.len() > answer_count, "payment {payment_index} has no final status");
         }
-        applied
+    }
+
+    /// Returns whether `status` is true of `paid`, the transfer that took effect for the payment of `command`.
+    fn is_true(&self, command: Command, status: RowStatus, paid: Option<&TransferBody>) -> bool {
+        let has_same_amount = paid.map(|body| body.amount_minor == command.amount_minor);
+        match status {
+            RowStatus::Finalized | RowStatus::AlreadyFinalized => has_same_amount == Some(true),
+            RowStatus::PaidBeforeDate => has_same_amount == Some(true) && command.date_index > 0,
+            RowStatus::Conflict => has_same_amount == Some(false),
+            RowStatus::Cancelled => paid.is_none(),
+            // Only an explicit renewal follows, under the derived id.
+            RowStatus::Expired { .. } => {
+                let key = self.parse_rows(command)[0].get_key();
+                key.get_time_ms().is_some() && paid.is_none_or(|body| body.id != key.id)
+            }
+            _ => false,
+        }
     }
 }
 
-/// Returns how many commands confirmed a payment, and how many refused one.
-async fn check_seed(seed: u64) -> (usize, usize) {
-    let mut model = Model::start(seed).await;
-    for step in 0..STEP_COUNT {
-        model.run_step(step).await;
-        model.record_sent_transfers(step);
+/// Returns the final statuses that the commands reported before the payments were closed.
+async fn check_seed(seed: u64) -> Vec<RowStatus> {
+    let mut model = Model {
+        mock: MockNetwork::start_with_window(7, WINDOW_MS).await,
+        random: StdRng::seed_from_u64(seed),
+        payments: Vec::new(),
+        answers: Vec::new(),
+        timeout: Duration::from_millis(250),
+    };
+    model.add_payment(0).await;
+    for _ in 0..STEP_COUNT {
+        model.run_step().await;
     }
-    let applied = model.list_final_transfers().await;
-    model.record_sent_transfers(STEP_COUNT);
-    (0..LISTED_COUNT).for_each(|index| model.mock.set_behavior(index, Behavior::Honest));
-    model.network.set_timeout(Duration::from_secs(60));
-    for index in 0..model.payments.len() {
-        let get_expiry_ms = |date_ms: &u64| {
-            model.parse_rows(5, *date_ms)[0]
-                .unsigned
-                .as_ref()
-                .get_expires_at_ms()
-        };
-        let expiries_ms = Vec::from_iter(model.payments[index].dates_ms.iter().map(get_expiry_ms));
-        let paid = Vec::from_iter(
-            applied
-                .iter()
-                .filter(|(expiry_ms, _)| expiries_ms.contains(expiry_ms)),
-        );
-        assert!(
-            paid.len() <= 1,
-            "seed {seed}: payment {index} took effect twice"
-        );
-
-        let amount_minor = paid.first().map_or(5, |transfer| transfer.1);
-        let rows = model.parse_rows(amount_minor, model.payments[index].dates_ms[0]);
-        let summary = look_up_rows(&model.network, &rows, model.create_writer())
-            .await
-            .unwrap();
-        assert!(!summary.has_open_rows(), "seed {seed}: {summary}");
-        assert_eq!(
-            summary.count_unfinalized() == 0,
-            paid.len() == 1,
-            "seed {seed}: {summary}"
-        );
-
-        // A separate payment with the date of a paid renewal is not confirmed by it.
-        for date_ms in &model.payments[index].dates_ms[1..] {
-            if paid
-                .iter()
-                .any(|transfer| transfer.0 == get_expiry_ms(date_ms))
-            {
-                let (rows, options) = (
-                    model.parse_rows(amount_minor, *date_ms),
-                    SubmitOptions::default(),
-                );
-                let summary = submit_rows(&model.network, &rows, &options, model.create_writer())
-                    .await
-                    .unwrap();
-                assert_eq!(summary.count_unfinalized(), 1, "seed {seed}: {summary}");
-            }
-        }
-
-        for answer in model
-            .answers
-            .iter()
-            .filter(|answer| answer.payment_index == index)
-        {
-            let own = (paid.first()).filter(|transfer| {
-                answer
-                    .amount_minor
-                    .is_none_or(|amount| amount == transfer.1)
-            });
-            let was_sent =
-                own.is_some_and(|transfer| model.sending_steps[*transfer] <= answer.step);
-            assert_eq!(
-                answer.is_confirmed, was_sent,
-                "seed {seed}, step {}, payment {index}: {}",
-                answer.step, answer.description
-            );
-        }
+    let statuses = Vec::from_iter(model.answers.iter().map(|(_, status)| *status));
+    model.close_payments().await;
+    let mut bodies_by_debt = BTreeMap::new();
+    for body in list_applied_bodies(&model.mock).await {
+        let other = bodies_by_debt.insert(body.remittance.clone(), body);
+        assert_eq!(other, None, "seed {seed}: a debt is paid twice");
     }
-    let confirmed_count = model
-        .answers
-        .iter()
-        .filter(|answer| answer.is_confirmed)
-        .count();
-    (confirmed_count, model.answers.len() - confirmed_count)
+    for (command, status) in &model.answers {
+        let account = format!("P{}", command.payment_index);
+        let paid = bodies_by_debt.values().find(|body| body.creditor_account == account);
+        assert!(model.is_true(*command, *status, paid), "seed {seed}: {command:?} gave {status:?}, and {paid:?} took effect");
+    }
+    statuses
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn exit_status_0_means_paid_once_and_1_that_nothing_sent_takes_effect() {
-    let counts = join_all((0..SEED_COUNT).map(check_seed)).await;
-    let (confirmed, refused): (Vec<_>, Vec<_>) = counts.into_iter().unzip();
-    let [confirmed_count, refused_count] =
-        [confirmed, refused].map(|counts| counts.into_iter().sum::<usize>());
-    println!("confirmed: {confirmed_count}, refused: {refused_count}");
-    assert!(confirmed_count > 0 && refused_count > 0);
+async fn no_debt_is_paid_twice_and_every_final_status_stays_true() {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for status in join_all((0..SEED_COUNT).map(check_seed)).await.concat() {
+        *counts.entry(status).or_default() += 1;
+    }
+    println!("{counts:?}");
+    use RowStatus::*;
+    let expected = [Finalized, AlreadyFinalized, Cancelled, PaidBeforeDate, Conflict, Expired { is_final: true }];
+    assert_eq!(Vec::from_iter(counts.into_keys()), expected);
 }

@@ -1,9 +1,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
+use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
+use delmora_banking::row_result::RowStatus;
 use delmora_banking::status::look_up_rows;
-use delmora_banking::submit::{SubmitOptions, submit_rows};
+use delmora_banking::submit::submit_rows;
 use delmora_banking::verify::{confirm_receipts, verify_receipts};
 use delmora_client::mock::Behavior;
 use delmora_client::{Lookup, sign_transfer};
@@ -23,7 +24,7 @@ async fn submit_text(
     submit_rows(
         network,
         &rows,
-        &SubmitOptions::default(),
+        None,
         ResultWriter::create(network, paths, rows.len())?,
     )
     .await
@@ -366,46 +367,10 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
 }
 
 #[tokio::test]
-async fn a_batch_may_be_resumed_or_extended_but_not_edited() {
-    let (_mock, mut network) = start_network().await;
-    let directory = tempfile::tempdir().unwrap();
-    network.state_directory = directory.path().into();
-    for (batch_id, rows, expected_error) in [
-        ("january", "1,5,EUR\n2,7,EUR", None),
-        ("january", "2,7,EUR\n1,5,EUR\n2,9,EUR", None),
-        ("january", "2,7,EUR\n2,9,EUR", None),
-        (
-            "january",
-            "2,7,EUR\n2,9,EUR\n1,6,EUR",
-            Some("line 4 is new, and 1 rows"),
-        ),
-        ("february", "1,6,EUR", None),
-        ("", "1,6,EUR", Some("an empty --batch-id")),
-    ] {
-        let text = format!("creditor_member,amount,currency\n{rows}");
-        let file = TransferFile::parse(
-            text.as_bytes(),
-            network.verifier.get_genesis(),
-            &get_batch_options(batch_id),
-        );
-        let options = SubmitOptions {
-            batch_id: Some(batch_id.into()),
-            ..SubmitOptions::default()
-        };
-        let writer = ResultWriter::create(&network, &ResultPaths::default(), 0).unwrap();
-        let result = submit_rows(&network, &file.unwrap().rows, &options, writer).await;
-        match expected_error {
-            None => assert_eq!(result.unwrap().count_unfinalized(), 0),
-            Some(expected) => assert!(result.unwrap_err().to_string().starts_with(expected)),
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_paid_row_with_a_later_expiry_is_another_payment() {
+async fn a_paid_row_with_a_later_expiry_is_the_same_payment() {
     let (_mock, network) = start_network().await;
     let directory = tempfile::tempdir().unwrap();
-    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::PaidBeforeDate)] {
+    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::AlreadyFinalized)] {
         let path = directory.path().join("receipts.jsonl");
         let paths = ResultPaths {
             results: None,
@@ -438,10 +403,9 @@ async fn a_batch_id_that_is_reused_with_a_later_date_does_not_succeed() {
         ResultPaths::default(),
     );
     submit_text(&network, text, &paths).await.unwrap();
-    // The payment is retained through the deadline of a date one hour later, but not one day later.
     for (added_ms, expected) in [
         (3_600_000, RowStatus::PaidBeforeDate),
-        (86_400_000, RowStatus::Indeterminate),
+        (86_400_000, RowStatus::PaidBeforeDate),
     ] {
         let options = InputOptions {
             date_ms: Some(*DATE_MS + added_ms),

@@ -1,1021 +1,245 @@
-//! Repeated and re-dated files on a mock chain whose timestamps cross deduplication windows.
+//! Repeats, renewals and cancellations of files with ids (I1 to I5).
 
-mod batch_records;
-mod other_uses;
-mod version_1;
-
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use delmora_banking::error::OutcomeOpen;
-use delmora_banking::input::Row;
-use delmora_banking::results::RowStatus::{self, *};
-use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
-use delmora_banking::status::{look_up_key, look_up_rows};
-use delmora_banking::submit::{SubmitOptions, submit_rows, write_rows};
+use delmora_banking::range::Range;
+use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_member, reconcile_range};
+use delmora_banking::row_result::RowStatus::*;
+use delmora_banking::status::{look_up_id, look_up_rows, read_lookup_rows};
+use delmora_banking::submit::{cancel_id, submit_rows, write_rows};
 use delmora_banking::time::TimeMs;
+use delmora_banking::verify::{confirm_receipts, verify_receipts};
+use delmora_client::make_dated_id;
 use delmora_client::mock::Behavior;
-use delmora_client::sign_transfers;
-use delmora_types::api::{MAX_KEYS_PER_LOOKUP, TransferStatus};
-use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Hash, Parameters, Signature, Slot};
+use delmora_types::api::TransferStatus;
+use delmora_types::{Parameters, Slot};
+use uuid::Uuid;
 
+use super::fixture::*;
 use super::*;
 
-const HEADER: &str = "id,creditor_member,amount,currency\n";
-const BATCH_HEADER: &str = "creditor_member,amount,currency\n";
-/// On a chain of this age, only the first of two rows is searched beyond the horizon.
-const SAMPLED_CHAIN_AGE: u64 = 51_000;
+const RENT: &str = "id,creditor_member,amount,currency\nRENT,1,5,EUR\n";
+const RENT_AND_FEE: &str = "id,creditor_member,amount,currency\nRENT,1,5,EUR\nFEE,2,7,EUR\n";
 
-/// Ages are in tenths of a deduplication window before `now_ms`.
-struct Fixture {
-    mock: MockNetwork,
-    network: Network,
-    now_ms: u64,
-    options: SubmitOptions,
-    state_directory: tempfile::TempDir,
+fn format_dated_file(fixture: &Fixture, age: u64) -> String {
+    let id = Uuid::from_bytes(make_dated_id(fixture.get_date_ms(age), "RENT").unwrap());
+    format!("{HEADER}{id},1,5,EUR\n")
 }
 
-fn convert_age_to_ms(age: u64) -> u64 {
-    age * Parameters::new(0).get_deduplication_window_ms() / 10
-}
-
-impl Fixture {
-    /// Starts a chain on which `text` was paid at `age`, with that time as its date.
-    async fn start(text: &str, age: u64) -> Self {
-        Self::start_validators(4, text, age).await
-    }
-
-    async fn start_validators(validator_count: usize, text: &str, age: u64) -> Self {
-        let mut fixture = Self::start_empty(validator_count, age.max(100)).await;
-        fixture.options.batch_id = text.starts_with(BATCH_HEADER).then(|| "payroll".into());
-        fixture.pay_text(text, age).await;
-        fixture.mock.set_lag_ms(0).await;
-        fixture
-    }
-
-    /// Starts a chain whose blocks are stamped at `age`.
-    async fn start_empty(validator_count: usize, age: u64) -> Self {
-        let now_ms = get_unix_time_ms();
-        let mock = MockNetwork::start_in_past(validator_count, convert_age_to_ms(age)).await;
-        Self::connect_mock(mock, now_ms)
-    }
-
-    fn connect_mock(mock: MockNetwork, now_ms: u64) -> Self {
-        let state_directory = tempfile::tempdir().unwrap();
-        Self {
-            network: Network {
-                state_directory: state_directory.path().into(),
-                ..connect_network(&mock)
-            },
-            mock,
-            now_ms,
-            options: SubmitOptions::default(),
-            state_directory,
-        }
-    }
-
-    /// Advances the chain to `age`, and pays `text` with that time as its date.
-    async fn pay_text(&self, text: &str, age: u64) {
-        self.mock.set_lag_ms(convert_age_to_ms(age)).await;
-        let rows = self.parse_rows(text, age);
-        let bodies = rows.iter().map(|row| row.unsigned.as_ref().to_body());
-        let keys = &self.mock.keys;
-        let transfers = sign_transfers(bodies, &keys.genesis, |_| &keys.member_keys[0].secret_key);
-        let transfers: Vec<_> = transfers.into_iter().map(Result::unwrap).collect();
-        self.mock.finalize_transfers(&transfers).await;
-    }
-
-    fn get_date_ms(&self, age: u64) -> u64 {
-        self.now_ms - convert_age_to_ms(age)
-    }
-
-    fn parse_rows(&self, text: &str, age: u64) -> Vec<Row> {
-        let options = InputOptions {
-            date_ms: Some(self.get_date_ms(age)),
-            previous_date_ms: self.options.previous_date_ms,
-            batch_id: self.options.batch_id.clone(),
-            ..get_default_options()
-        };
-        TransferFile::parse(text.as_bytes(), &self.mock.keys.genesis, &options)
-            .unwrap()
-            .rows
-    }
-
-    /// Returns a time that is over two windows of slots after every block so far.
-    async fn wait_for_later_time(&self) -> u64 {
-        self.mock.set_lag_ms(0).await;
-        self.mock.set_lag_ms(0).await;
-        get_unix_time_ms()
-    }
-
-    fn create_writer(&self) -> ResultWriter {
-        ResultWriter::create(&self.network, &ResultPaths::default(), 0).unwrap()
-    }
-
-    async fn submit_text(&self, text: &str, age: u64) -> anyhow::Result<Summary> {
-        let rows = self.parse_rows(text, age);
-        submit_rows(&self.network, &rows, &self.options, self.create_writer()).await
-    }
-
-    async fn look_up_text(&self, text: &str, age: u64) -> Summary {
-        look_up_rows(
-            &self.network,
-            &self.parse_rows(text, age),
-            self.create_writer(),
-        )
-        .await
-        .unwrap()
-    }
-
-    /// Looks up the first row of `text` as `status --id` does.
-    async fn look_up_id(&self, text: &str, age: u64) -> Summary {
-        let row = self.parse_rows(text, age).remove(0);
-        let (key, writer) = ((&row.unsigned).into(), self.create_writer());
-        (look_up_key(&self.network, "", key, row.date_ms, writer).await).unwrap()
-    }
-
-    fn count_sent_transfers(&self) -> usize {
-        (0..4)
-            .map(|index| self.mock.count_submissions(index).1)
-            .sum()
-    }
-}
-
-/// Asserts that `row_count` rows are open, and that each names the use under the date at `age`.
-#[track_caller]
-fn assert_open_beside_use(fixture: &Fixture, summary: &Summary, row_count: u64, age: u64) {
-    assert_counts(summary, &[(Indeterminate, row_count)], true);
-    let expected = format!("under another date, {};", TimeMs(fixture.get_date_ms(age)));
-    let named_count = (summary.details.iter())
-        .filter(|detail| detail.contains(&expected))
-        .count();
-    assert_eq!(named_count as u64, row_count, "{summary}");
-}
-
-#[track_caller]
-fn assert_counts(summary: &Summary, expected: &[(RowStatus, u64)], has_open_rows: bool) {
-    assert_eq!(
-        summary.counts,
-        BTreeMap::from_iter(expected.iter().copied()),
-        "{summary}"
-    );
-    assert_eq!(summary.has_open_rows(), has_open_rows, "{summary}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn one_paid_row_of_a_large_file_with_a_new_date_stops_it_at_any_age_within_the_horizon() {
-    let new_rows: String = (0..1001)
-        .map(|index| format!("N{index},1,5,EUR\n"))
-        .collect();
-    let text = format!("{HEADER}{new_rows}A,1,5,EUR");
-    for age in [1, 5, 11, 16, 21, 26, 31] {
-        let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
-        let summary = fixture.submit_text(&text, 0).await.unwrap();
-        // Only the use at age 1 is retained through the new deadline.
-        let expected = if age == 1 {
-            PaidBeforeDate
-        } else {
-            Indeterminate
-        };
-        assert_counts(&summary, &[(expected, 1), (NotSent, 1001)], true);
-        assert!(summary.details[0].contains("--previous-date"), "{summary}");
-        assert!(summary.details[0].starts_with("line 1003"), "{summary}");
-        assert_eq!(fixture.count_sent_transfers(), 0);
-    }
+/// KB5. The chain is 5,100 windows old, and only the last row was paid.
+#[tokio::test]
+async fn a_paid_id_is_not_paid_again_under_a_new_date_at_any_age() {
+    let fixture = Fixture::start_with_payments(RENT, 51_000).await;
+    let text = format!("{HEADER}A,1,1,EUR\nRENT,1,5,EUR\n");
+    let summary = assert_counts(fixture.submit_text(&text, 0).await, &[(Finalized, 1), (PaidBeforeDate, 1)]);
+    assert!(!summary.has_open_rows() && summary.details[0].contains("before its date"), "{summary}");
+    assert_counts(fixture.renew_text(RENT, 0, 20).await, &[(PaidBeforeDate, 1)]);
+    assert_counts(fixture.submit_text(&RENT.replace('5', "6"), 0).await, &[(Conflict, 1)]);
+    assert_counts(fixture.submit_text(RENT, 51_000).await, &[(AlreadyFinalized, 1)]);
+    assert_counts(fixture.renew_text(RENT, 0, 51_000).await, &[(AlreadyFinalized, 1)]);
+    assert_eq!(fixture.list_paid_amounts().await, [1, 5]);
 }
 
 #[tokio::test]
-async fn one_validator_cannot_clear_a_row() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    for status in [
-        TransferStatus::Unknown,
-        TransferStatus::Expired,
-        TransferStatus::Pending,
-    ] {
-        let mut fixture = Fixture::start(&text, 25).await;
-        fixture.mock.set_behavior(0, Behavior::FixedStatus(status));
-        assert_eq!(
-            fixture
-                .submit_text(&text, 0)
-                .await
-                .unwrap()
-                .count_unfinalized(),
-            1
-        );
+async fn the_requests_of_a_file_do_not_depend_on_the_age_of_the_chain() {
+    const ROW_COUNT: usize = 500;
+    let text = HEADER.to_owned() + &String::from_iter((0..ROW_COUNT).map(|index| format!("R{index},1,5,EUR\n")));
+    for age in [100, 51_000] {
+        let mut fixture = Fixture::start_with_payments("", age).await;
         fixture.network.client_config.endpoints.truncate(1);
-        let summary = fixture.submit_text(&text, 0).await.unwrap();
-        assert_counts(&summary, &[(Indeterminate, 1)], true);
-        assert_eq!(fixture.count_sent_transfers(), 0);
+        assert_counts(fixture.submit_text(&text, 0).await, &[(Finalized, ROW_COUNT as u64)]);
+        let looked_up_count = fixture.mock.count_looked_up_keys(0);
+        assert!(looked_up_count <= ROW_COUNT, "{looked_up_count}");
+        assert_counts(fixture.submit_text(&text, 0).await, &[(AlreadyFinalized, ROW_COUNT as u64)]);
+        assert_eq!(fixture.mock.count_looked_up_keys(0) - looked_up_count, ROW_COUNT);
+        assert_eq!(fixture.count_sent_transfers(), ROW_COUNT);
     }
 }
 
 #[tokio::test]
-async fn an_unused_id_is_cleared_by_two_statuses_or_by_the_proofs_of_one_validator() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
-    fixture.network.client_config.endpoints.truncate(2);
-    // These statuses have no certificate, so only the two together clear the row.
-    (0..2).for_each(|index| {
-        fixture
-            .mock
-            .set_behavior(index, Behavior::FixedStatus(TransferStatus::Expired))
-    });
-    let text = format!("{HEADER}B,1,5,EUR");
-    assert_counts(&fixture.look_up_text(&text, 0).await, &[(Unknown, 1)], true);
-    fixture.mock.set_behavior(1, Behavior::Unavailable);
-    assert_counts(
-        &fixture.look_up_text(&text, 0).await,
-        &[(Indeterminate, 1)],
-        true,
-    );
-    fixture.mock.set_behavior(0, Behavior::Honest);
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Finalized, 1)],
-        false,
-    );
-}
-
-#[tokio::test]
-async fn the_statuses_of_f_listed_validators_clear_no_id() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let mut fixture = Fixture::start_validators(7, &text, 25).await;
-    fixture.network.client_config.endpoints.truncate(2);
-    (0..2).for_each(|index| {
-        fixture
-            .mock
-            .set_behavior(index, Behavior::FixedStatus(TransferStatus::Expired))
-    });
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Indeterminate, 1)],
-        true,
-    );
-    assert_eq!(fixture.count_sent_transfers(), 0);
-    fixture.mock.set_behavior(1, Behavior::Honest);
-    let summary = fixture.submit_text(&format!("{HEADER}B,1,5,EUR"), 0).await;
-    assert_counts(&summary.unwrap(), &[(Finalized, 1)], false);
-}
-
-#[tokio::test]
-async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_horizon() {
-    let text = format!("{HEADER}A,1,5,EUR\nB,1,7,EUR");
-    let mut fixture = Fixture::start_empty(4, SAMPLED_CHAIN_AGE).await;
-    fixture.pay_text(&text, 60).await;
-    fixture.mock.set_lag_ms(0).await;
-    let key = |row: &Row| [&0_u32.to_be_bytes()[..], &row.get_key().id].concat();
-    let rows = fixture.parse_rows(&text, 60);
-    let mut keys = Vec::from_iter(rows.iter().map(key));
-    keys.sort();
-    let digest = Hash::compute(&[&keys.concat()]).0;
-    let network_id = fixture.mock.keys.genesis.get_network_id();
-    let path =
-        (fixture.state_directory.path()).join(format!("dates/{network_id}/{:02x}.v1", digest[0]));
-    let build_entry = |row: &Row| {
-        [
-            &digest[..16],
-            &row.unsigned.as_ref().get_expires_at_ms().to_be_bytes(),
-        ]
-        .concat()
-    };
-    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-    std::fs::write(&path, build_entry(&rows[0])).unwrap();
-
-    let reordered = format!("{HEADER}B,1,7,EUR\nA,1,5,EUR");
-    for previous_age in [None, Some(10)] {
-        fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
-        assert_open_beside_use(
-            &fixture,
-            &fixture.submit_text(&reordered, 0).await.unwrap(),
-            2,
-            60,
-        );
+async fn a_renewal_pays_only_the_unpaid_rows_and_confirms_them_under_the_first_date() {
+    let fixture = Fixture::start_with_payments(RENT, 50).await;
+    let summary = assert_counts(fixture.submit_text(RENT_AND_FEE, 50).await, &[(AlreadyFinalized, 1), (OPEN_EXPIRED, 1)]);
+    assert!(summary.has_open_rows());
+    for advice in ["--previous-date", "`delmora transfer cancel` before paying in another way"] {
+        assert!(summary.details[0].contains(advice), "{summary}");
     }
-    assert_open_beside_use(&fixture, &fixture.look_up_text(&reordered, 0).await, 2, 60);
+    assert_counts(fixture.renew_text(RENT_AND_FEE, 20, 50).await, &[(AlreadyFinalized, 1), (OPEN_EXPIRED, 1)]);
+    assert_counts(fixture.renew_text(RENT_AND_FEE, 1, 50).await, &[(AlreadyFinalized, 1), (Finalized, 1)]);
+    assert_counts(fixture.renew_text(RENT_AND_FEE, 0, 50).await, &[(AlreadyFinalized, 2)]);
+    assert_counts(fixture.look_up_text(RENT_AND_FEE, 50).await, &[(Finalized, 2)]);
+    assert_eq!(fixture.list_paid_amounts().await, [5, 7]);
+}
 
-    // A new submission is recorded in the same format.
-    std::fs::remove_file(&path).unwrap();
-    fixture.options.reuses_ids = true;
-    fixture.options.previous_date_ms = None;
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Finalized, 2)],
-        false,
-    );
-    for row in fixture.parse_rows(&text, 0) {
-        let digest = Hash::compute(&[&key(&row)]).0;
-        let bytes = std::fs::read(path.with_file_name(format!("{:02x}.v1", digest[0]))).unwrap();
-        let expiry = row.unsigned.as_ref().get_expires_at_ms().to_be_bytes();
-        assert_eq!(bytes, [&digest[..16], &expiry].concat());
+/// KB10. An id is one payment, so a receipt never stands for two, whichever command sees it first.
+#[tokio::test]
+async fn an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confirms_no_later_row() {
+    let fixture = Fixture::start_with_payments(RENT, 30).await;
+    assert_counts(fixture.renew_text(RENT, 30, 60).await, &[(AlreadyFinalized, 1)]);
+    for summary in [fixture.submit_text(RENT, 0).await, fixture.look_up_text(RENT, 0).await] {
+        assert_eq!(assert_counts(summary, &[(PaidBeforeDate, 1)]).count_unfinalized(), 1);
     }
+    assert_eq!(fixture.list_paid_amounts().await, [5]);
+}
+
+/// KB47. Validator 3 holds a renewal that it forwards only later.
+#[tokio::test]
+async fn an_expired_row_stays_open_until_it_is_renewed_or_cancelled() {
+    let mut fixture = Fixture::start().await;
+    fixture.mock.set_behavior(3, Behavior::Withholding);
+    fixture.network.client_config.endpoints = fixture.mock.endpoints[3..].to_vec();
+    fixture.network.client_config.submit_timeout = Duration::from_millis(300);
+    assert_counts(fixture.renew_text(RENT, 0, 50).await, &[(Pending, 1)]);
+    let renewal = fixture.mock.list_submitted_transfers(3).remove(0);
+
+    fixture.network = connect_network(&fixture.mock);
+    fixture.network.client_config.endpoints.truncate(3);
+    assert!(assert_counts(fixture.look_up_text(RENT, 50).await, &[(OPEN_EXPIRED, 1)]).has_open_rows());
+    assert!(!assert_counts(fixture.cancel_text(RENT, 50).await, &[(Cancelled, 1)]).has_open_rows());
+    fixture.mock.finalize_transfers(&[renewal]).await;
+    assert_counts(fixture.renew_text(RENT, 0, 50).await, &[(Cancelled, 1)]);
+    assert!(fixture.list_paid_amounts().await.is_empty());
 }
 
 #[tokio::test]
-async fn an_id_that_this_machine_paid_is_refused_in_another_file_beyond_the_horizon() {
-    let window_ms = 1600;
-    let mock = MockNetwork::start_with_window(4, window_ms).await;
-    let state_directory = tempfile::tempdir().unwrap();
-    let mut fixture = Fixture {
-        network: Network {
-            state_directory: state_directory.path().into(),
-            ..connect_network(&mock)
-        },
-        mock,
-        now_ms: get_unix_time_ms(),
-        options: SubmitOptions::default(),
-        state_directory,
-    };
-    // A stalled machine lets the short deadline pass, so the row may need a renewal.
-    let (text, first_date_ms) = (format!("{HEADER}A,1,5,EUR\nB,1,7,EUR"), fixture.now_ms);
-    while fixture
-        .submit_text(&text, 0)
-        .await
-        .unwrap()
-        .count_unfinalized()
-        > 0
-    {
-        fixture.now_ms = get_unix_time_ms();
-        fixture.options.previous_date_ms = Some(first_date_ms);
+async fn a_cancellation_reports_the_paid_rows_and_saves_receipts_that_verify() {
+    let mut fixture = Fixture::start_with_payments(RENT, 5).await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("receipts.jsonl");
+    fixture.paths.receipts = Some(path.clone());
+    for _ in 0..2 {
+        let summary = assert_counts(fixture.cancel_text(RENT_AND_FEE, 5).await, &[(Finalized, 1), (Cancelled, 1)]);
+        assert_eq!((summary.count_uncancelled(), summary.has_open_rows()), (1, false));
+        assert!(summary.details.len() == 1 && summary.details[0].contains("RENT"), "{summary}");
     }
-    tokio::time::sleep(Duration::from_millis(6 * window_ms)).await;
-    (fixture.now_ms, fixture.options.previous_date_ms) = (get_unix_time_ms(), None);
-    let sent_count = fixture.count_sent_transfers();
-    // The sample for the search beyond the horizon omits the second of so many rows.
-    let new_rows = String::from_iter((0..5000).map(|index| format!("N{index},1,5,EUR\n")));
-    let summary = fixture
-        .submit_text(&format!("{HEADER}C,1,9,EUR\nB,1,7,EUR\n{new_rows}"), 0)
-        .await
-        .unwrap();
-    assert_eq!(summary.count_unfinalized(), 5002, "{summary}");
-    assert!(summary.to_string().contains(" in slot "), "{summary}");
-    assert_eq!(fixture.count_sent_transfers(), sent_count);
-}
-
-#[tokio::test]
-async fn an_id_that_another_machine_paid_is_refused_beyond_the_horizon() {
-    for (row_count, age) in [(1, 60), (200, 1220)] {
-        let rows = String::from_iter((0..row_count).map(|index| format!("N{index},1,5,EUR\n")));
-        let text = format!("{HEADER}{rows}");
-        let fixture = Fixture::start(&text, age).await;
-        let summary = fixture.submit_text(&text, 0).await.unwrap();
-        assert_eq!(summary.count_unfinalized(), row_count, "{summary}");
-        assert_eq!(fixture.count_sent_transfers(), 0);
-    }
-}
-
-#[tokio::test]
-async fn an_unanswered_search_beyond_the_horizon_does_not_prevent_a_payment() {
-    let fixture = Fixture::start_empty(4, SAMPLED_CHAIN_AGE).await;
-    fixture.mock.set_lag_ms(0).await;
-    // Only that search looks up more than 3 keys at once.
-    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::SlowLookups(3)));
-    let text = format!("{HEADER}A,1,5,EUR");
-    let result =
-        tokio::time::timeout(Duration::from_secs(120), fixture.submit_text(&text, 0)).await;
-    assert_counts(&result.unwrap().unwrap(), &[(Finalized, 1)], false);
-}
-
-/// A limit: `journal/bugs/kb5-new-date-beyond-the-horizon.md`.
-#[tokio::test]
-#[should_panic = "the id is paid again"]
-async fn a_paid_id_outside_the_sample_is_refused_beyond_the_horizon() {
-    let fixture = Fixture::start_empty(4, SAMPLED_CHAIN_AGE).await;
-    fixture.pay_text(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    fixture.mock.set_lag_ms(0).await;
-    let text = format!("{HEADER}B,1,5,EUR\nA,1,5,EUR");
-    let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_eq!(summary.count_unfinalized(), 2, "the id is paid again");
-}
-
-#[tokio::test]
-async fn an_unedited_row_reveals_an_edited_batch_beyond_the_horizon() {
-    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR"), 60).await;
-    let edited = format!("{BATCH_HEADER}1,6,EUR\n1,7,EUR");
-    let summary = fixture.submit_text(&edited, 0).await.unwrap();
-    assert_counts(&summary, &[(Indeterminate, 1), (NotSent, 1)], true);
-}
-
-#[tokio::test]
-async fn an_edited_batch_with_a_new_date_is_refused_without_a_local_record() {
-    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 25).await;
-    // The search also reads one window of slots before its first time.
-    let fixture = Fixture {
-        now_ms: fixture.wait_for_later_time().await,
-        ..fixture
-    };
-    let error = (fixture
-        .submit_text(&format!("{BATCH_HEADER}1,6,EUR"), 0)
-        .await)
-        .unwrap_err();
-    assert!(error.to_string().contains("an edited row"), "{error:#}");
-}
-
-/// An open bug: `journal/bugs/kb6-edited-batch-on-another-machine.md`.
-#[tokio::test]
-#[should_panic = "the edited row is paid again"]
-async fn an_edited_batch_that_another_machine_paid_is_refused_beyond_the_horizon() {
-    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 60).await;
-    // The search also reads one window of slots before the horizon.
-    for age in [56, 55] {
-        fixture.mock.set_lag_ms(convert_age_to_ms(age)).await;
-    }
-    let fixture = Fixture {
-        now_ms: fixture.wait_for_later_time().await,
-        ..fixture
-    };
-    let result = (fixture.submit_text(&format!("{BATCH_HEADER}1,6,EUR"), 0)).await;
-    assert!(result.is_err(), "the edited row is paid again");
-}
-
-#[tokio::test]
-async fn nothing_is_sent_while_the_validators_lack_the_history() {
-    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
-    let set_behaviors =
-        |behavior| (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
-    set_behaviors(Behavior::FixedStatus(TransferStatus::Indeterminate));
-    let text = format!("{HEADER}B,1,5,EUR");
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Indeterminate, 1)],
-        true,
-    );
-    assert_eq!(fixture.count_sent_transfers(), 0);
-    set_behaviors(Behavior::Honest);
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Finalized, 1)],
-        false,
-    );
-}
-
-#[tokio::test]
-async fn previous_date_pays_only_the_expired_rows_and_only_once() {
-    for (age, endpoint_count) in [(10, 4), (20, 1), (60, 4)] {
-        let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
-        fixture
-            .network
-            .client_config
-            .endpoints
-            .truncate(endpoint_count);
-        let text = format!("{HEADER}A,1,5,EUR\nB,1,7,EUR");
-        let summary = fixture.submit_text(&text, age).await.unwrap();
-        assert_counts(&summary, &[(AlreadyFinalized, 1), (Expired, 1)], false);
-        fixture.options.previous_date_ms = Some(fixture.get_date_ms(age));
-        let summary = fixture.submit_text(&text, 0).await.unwrap();
-        assert_counts(&summary, &[(AlreadyFinalized, 1), (Finalized, 1)], false);
-        let sent_count = fixture.count_sent_transfers();
-        assert_counts(
-            &fixture.submit_text(&text, 0).await.unwrap(),
-            &[(AlreadyFinalized, 2)],
-            false,
-        );
-        assert_eq!(fixture.count_sent_transfers(), sent_count);
-    }
-}
-
-#[tokio::test]
-async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_old_date() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(5));
-    let summary = fixture
-        .submit_text(&format!("{HEADER}B,1,5,EUR"), 0)
-        .await
-        .unwrap();
-    assert_counts(&summary, &[(NotSent, 1)], true);
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(10));
-    let summary = fixture
-        .submit_text(&format!("{HEADER}A,1,5,EUR"), 0)
-        .await
-        .unwrap();
-    assert_open_beside_use(&fixture, &summary, 1, 25);
-    assert_eq!(fixture.count_sent_transfers(), 0);
-}
-
-#[tokio::test]
-async fn a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    for (age, behavior) in [
-        (5, Behavior::HiddenLaterUses),
-        (45, Behavior::Honest),
-        (65, Behavior::HiddenLaterUses),
+    assert_counts(fixture.submit_text(RENT_AND_FEE, 5).await, &[(AlreadyFinalized, 1), (Cancelled, 1)]);
+    let (network, query) = (&fixture.network, fixture.build_query(RENT, 0, 5));
+    for summary in [
+        cancel_id(network, &query, fixture.create_writer()).await,
+        look_up_id(network, &query, fixture.create_writer()).await,
     ] {
-        let mut fixture = Fixture::start(&text, age).await;
-        fixture.mock.set_behavior(0, behavior);
-        let summary = fixture.look_up_text(&text, 95).await;
-        assert_counts(&summary, &[(PaidAfterDate, 1)], false);
-        let date = TimeMs(fixture.get_date_ms(age));
-        assert!(
-            summary.details[0].contains(&format!("a later date, {date}")),
-            "{summary}"
-        );
-        assert_counts(
-            &fixture.look_up_id(&text, 95).await,
-            &[(PaidAfterDate, 1)],
-            false,
-        );
+        assert!(assert_counts(summary, &[(Finalized, 1)]).details[0].contains("EUR 5.00 to member 1"));
+    }
 
-        fixture.options.previous_date_ms = Some(fixture.get_date_ms(95));
-        for reuses_ids in [false, true] {
-            fixture.options.reuses_ids = reuses_ids;
-            let summary = fixture.submit_text(&text, 0).await.unwrap();
-            // The new deadline is open, and beyond the retention of each use.
-            assert_counts(&summary, &[(Indeterminate, 1)], true);
-            let advice = format!("a later date, {date}; if that renewed this row, it is paid");
-            assert!(summary.details[0].contains(&advice), "{summary}");
-            if age > 20 {
-                let summary = fixture.submit_text(&text, age - 6).await.unwrap();
-                assert_counts(&summary, &[(PaidAfterDate, 1)], false);
-            }
-        }
-        assert_eq!(fixture.count_sent_transfers(), 0);
+    let mut listing = Vec::new();
+    let report = verify_receipts(&create_verifier(&fixture.mock.keys.genesis), &path, Some(&mut listing)).unwrap();
+    assert_eq!((report.transfer_count, report.marker_count, report.repeat_count), (1, 1, 0));
+    assert_eq!((report.totals.to_string(), listing.split(|byte| *byte == b'\n').count()), ("EUR 5.00".into(), 3));
+    assert_eq!(confirm_receipts(network, &path, None).await.unwrap(), report);
+    let rows = read_lookup_rows(&path, &network.get_configuration(), &get_default_options()).unwrap();
+    assert_counts(look_up_rows(network, &rows, fixture.create_writer()).await, &[(Finalized, 1), (Cancelled, 1)]);
+}
+
+#[tokio::test]
+async fn markers_are_in_no_total() {
+    let fixture = Fixture::start().await;
+    assert_counts(fixture.cancel_text(RENT, 0).await, &[(Cancelled, 1)]);
+    assert_counts(fixture.submit_text(&format!("{BATCH_HEADER}1,7,EUR\n"), 0).await, &[(Finalized, 1)]);
+    for result in [
+        reconcile_range(&fixture.network, Range::default(), None).await.unwrap(),
+        reconcile_member(&fixture.network, MemberId(0), Range::default(), None).await.unwrap(),
+    ] {
+        assert_eq!((result.coverage.applied_count, result.coverage.skipped_count), (1, 0));
+        assert_eq!(result.positions.describe_gross_totals(), ["gross EUR 7.00 in 1 transfers"]);
     }
 }
 
 #[tokio::test]
-async fn a_recorded_renewal_does_not_confirm_a_separate_payment_with_its_date() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    let (text, first_date_ms) = (format!("{HEADER}RENT,1,900,EUR"), fixture.get_date_ms(60));
-    // The first renewal is recorded and never takes effect.
-    for (behavior, timeout_ms, expected) in [
-        (Behavior::Withholding, 300, Pending),
-        (Behavior::Honest, 60_000, Finalized),
+async fn an_ended_dated_id_is_final_and_its_renewal_is_paid_once_under_the_derived_id() {
+    let fixture = Fixture::start().await;
+    let text = format_dated_file(&fixture, 50);
+    for summary in [fixture.submit_text(&text, 50).await, fixture.submit_text(&text, 0).await, fixture.look_up_text(&text, 50).await] {
+        assert!(!assert_counts(summary, &[(Expired { is_final: true }, 1)]).has_open_rows());
+    }
+    assert_counts(fixture.renew_text(&text, 1, 50).await, &[(Finalized, 1)]);
+    assert_counts(fixture.renew_text(&text, 0, 50).await, &[(AlreadyFinalized, 1)]);
+    let summary = assert_counts(fixture.look_up_text(&text, 50).await, &[(Finalized, 1)]);
+    assert!(summary.details[0].contains("by its renewal"), "{summary}");
+    assert_counts(fixture.cancel_text(&text, 50).await, &[(Finalized, 1)]);
+
+    let text = format_dated_file(&fixture, 40);
+    assert_counts(fixture.cancel_text(&text, 40).await, &[(Cancelled, 1)]);
+    assert_counts(fixture.renew_text(&text, 0, 40).await, &[(Cancelled, 1)]);
+    assert_eq!(fixture.list_paid_amounts().await, [5]);
+}
+
+#[tokio::test]
+async fn a_comparison_matches_a_renewal_but_no_payment_before_the_date() {
+    let fixture = Fixture::start_with_payments(RENT, 60).await;
+    let text = format_dated_file(&fixture, 50) + "FEE,2,7,EUR\n";
+    assert_counts(fixture.renew_text(&text, 0, 50).await, &[(Finalized, 2)]);
+    let (file, mut output) = (fixture.parse_file(&(text + "RENT,1,5,EUR\n"), 50, None), Vec::new());
+    let comparison = Comparison::new(&fixture.network, &file, MemberId(0), false, &mut output).unwrap();
+    let range = Range {
+        from_slot: Some(Slot(1)),
+        ..Range::default()
+    };
+    let result = reconcile_member(&fixture.network, MemberId(0), range, Some(comparison)).await.unwrap();
+    let expected = ComparisonCounts {
+        matched: 2,
+        missing: 1,
+        extra: 1,
+        different: 0,
+    };
+    assert_eq!(result.comparison, Some(expected));
+}
+
+#[tokio::test]
+async fn a_row_beyond_the_quota_is_open_and_can_be_cancelled() {
+    let parameters = Parameters {
+        permanent_id_quota: Some(8),
+        ..Parameters::new(delmora_types::clock::get_unix_time_ms())
+    };
+    let fixture = Fixture::connect_mock(MockNetwork::start_with_parameters(4, parameters, 0).await);
+    let text = HEADER.to_owned() + &String::from_iter((0..7).map(|index| format!("R{index},1,5,EUR\n")));
+    assert_counts(fixture.submit_text(&text, 0).await, &[(Finalized, 7)]);
+    assert!(assert_counts(fixture.submit_text(RENT, 0).await, &[(OverQuota, 1)]).has_open_rows());
+    assert_counts(fixture.submit_text(&format_dated_file(&fixture, 0), 0).await, &[(Finalized, 1)]);
+    assert_counts(fixture.cancel_text(RENT, 0).await, &[(Cancelled, 1)]);
+}
+
+#[tokio::test]
+async fn a_status_without_a_proof_is_open() {
+    let mut fixture = Fixture::start().await;
+    fixture.network.set_timeout(Duration::from_millis(300));
+    for behavior in [
+        Behavior::FixedStatus(TransferStatus::Expired),
+        Behavior::FixedStatus(TransferStatus::Finalized),
+        Behavior::FixedStatus(TransferStatus::Cancelled),
+        Behavior::FixedStatus(TransferStatus::Rejected),
+        Behavior::FixedStatus(TransferStatus::Indeterminate),
+        Behavior::ShortAbsences,
     ] {
         (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
-        fixture.network.client_config.submit_timeout = Duration::from_millis(timeout_ms);
-        fixture.options.previous_date_ms = Some(first_date_ms);
-        let summary = fixture.submit_text(&text, 1).await.unwrap();
-        assert_counts(&summary, &[(expected, 1)], expected == Pending);
-
-        fixture.options.previous_date_ms = None;
-        let summary = fixture.submit_text(&text, 1).await.unwrap();
-        assert_counts(&summary, &[(Indeterminate, 1)], true);
-        let advice = format!("--previous-date {};", TimeMs(first_date_ms));
-        assert!(summary.details[0].contains(&advice), "{summary}");
-    }
-    let summary = fixture.submit_text(&format!("{text}\nB,1,7,EUR"), 1).await;
-    assert_counts(
-        &summary.unwrap(),
-        &[(Finalized, 1), (Indeterminate, 1)],
-        true,
-    );
-}
-
-/// An open bug: `journal/bugs/kb10-renewal-takes-a-later-payment.md`.
-#[tokio::test]
-#[should_panic = "one payment confirms two rows"]
-async fn a_separate_payment_with_the_date_of_a_renewal_does_not_confirm_it() {
-    let text = format!("{HEADER}RENT,1,900,EUR");
-    let mut fixture = Fixture::start(&text, 1).await;
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    let summary = fixture.submit_text(&text, 1).await.unwrap();
-    assert!(
-        !summary.counts.contains_key(&AlreadyFinalized),
-        "one payment confirms two rows"
-    );
-}
-
-#[tokio::test]
-async fn a_false_pending_status_does_not_keep_an_expired_row_open() {
-    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    (fixture.mock).set_behavior(3, Behavior::FixedStatus(TransferStatus::Pending));
-    let summary = fixture
-        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 60)
-        .await;
-    assert_eq!(summary.counts, BTreeMap::from([(Expired, 1)]));
-}
-
-#[tokio::test]
-async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
-    require_pending_renewal(true, true).await;
-}
-
-#[tokio::test]
-async fn a_pending_renewal_at_an_unlisted_validator_keeps_its_row_open() {
-    require_pending_renewal(false, true).await;
-}
-
-/// A limit: `journal/bugs/kb47-pending-renewal-is-expired.md`.
-#[tokio::test]
-#[should_panic = "the pending renewal is not reported"]
-async fn a_renewal_that_stays_pending_while_the_chain_advances_keeps_its_row_open() {
-    require_pending_renewal(false, false).await;
-}
-
-async fn require_pending_renewal(is_holder_listed: bool, is_halted: bool) {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    let text = format!("{HEADER}B,1,5,EUR");
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    fixture.mock.set_halted(is_halted);
-    if !is_halted {
-        (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::Withholding));
-    }
-    let renewal = fixture.submit_text(&text, 1);
-    let wait_for_submission = async {
-        while fixture.count_sent_transfers() == 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+        for text in [RENT, &format_dated_file(&fixture, 50)] {
+            let results = [fixture.submit_text(text, 50).await, fixture.look_up_text(text, 50).await];
+            for summary in results.into_iter().flatten() {
+                assert!(summary.has_open_rows(), "{behavior:?}: {summary}");
+            }
         }
+    }
+}
+
+#[tokio::test]
+async fn a_row_is_not_sent_before_its_date() {
+    let fixture = Fixture::start().await;
+    let text = "id,creditor_member,amount,currency,date\nA,1,5,EUR,2999-01-01\n";
+    let options = InputOptions {
+        date_ms: None,
+        ..get_default_options()
     };
-    tokio::select! {
-        result = renewal => panic!("the renewal ended: {result:?}"),
-        () = wait_for_submission => {}
-    }
-
-    let other_directory = tempfile::tempdir().unwrap();
-    fixture.network.state_directory = other_directory.path().into();
-    fixture.options.previous_date_ms = None;
-    // The validator that holds the renewal is asked last.
-    fixture.network.client_config.endpoints.reverse();
-    if !is_holder_listed {
-        fixture.network.client_config.endpoints.truncate(2);
-    }
-    let summary = fixture.look_up_text(&text, 60).await;
-    assert_eq!(
-        summary.counts,
-        BTreeMap::from([(Pending, 1)]),
-        "the pending renewal is not reported"
-    );
-}
-
-#[tokio::test]
-async fn a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    let text = format!("{HEADER}B,1,5,EUR");
-    assert_counts(
-        &fixture.look_up_text(&text, 60).await,
-        &[(Expired, 1)],
-        false,
-    );
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    fixture.network.client_config.submit_timeout = Duration::from_millis(300);
-    fixture.mock.set_halted(true);
-    assert_counts(
-        &fixture.submit_text(&text, 1).await.unwrap(),
-        &[(Pending, 1)],
-        true,
-    );
-    fixture.options.previous_date_ms = None;
-    assert_counts(
-        &fixture.look_up_text(&text, 60).await,
-        &[(Pending, 1)],
-        true,
-    );
-    assert_counts(
-        &fixture.submit_text(&text, 60).await.unwrap(),
-        &[(Pending, 1)],
-        true,
-    );
-
-    fixture.mock.set_halted(false);
-    fixture.mock.finalize_transfers(&[]).await;
-    let summary = fixture.look_up_text(&text, 60).await;
-    assert_counts(&summary, &[(Finalized, 1)], false);
-    assert!(summary.details[0].contains("a later date"), "{summary}");
-    assert_counts(
-        &fixture.look_up_id(&text, 60).await,
-        &[(Finalized, 1)],
-        false,
-    );
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(AlreadyFinalized, 1)],
-        false,
-    );
-}
-
-#[tokio::test]
-async fn a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    let sweep = format!("{HEADER}SWEEP,1,5,EUR");
-    assert_counts(
-        &fixture.submit_text(&sweep, 4).await.unwrap(),
-        &[(Finalized, 1)],
-        false,
-    );
-    for (amount, expected) in [(5, PaidBeforeDate), (6, IdInUse)] {
-        let text = format!("{HEADER}SWEEP,1,{amount},EUR\nB,1,7,EUR");
-        let summary = fixture.submit_text(&text, 1).await.unwrap();
-        assert_counts(&summary, &[(expected, 1), (NotSent, 1)], true);
-    }
-    assert_counts(
-        &fixture.look_up_text(&sweep, 1).await,
-        &[(PaidBeforeDate, 1)],
-        false,
-    );
-    assert_counts(
-        &fixture.look_up_id(&sweep, 1).await,
-        &[(PaidBeforeDate, 1)],
-        false,
-    );
-    fixture.options.reuses_ids = true;
-    assert_counts(
-        &fixture.submit_text(&sweep, 1).await.unwrap(),
-        &[(PaidBeforeDate, 1)],
-        false,
-    );
-    assert_eq!(fixture.count_sent_transfers(), 1);
-}
-
-#[tokio::test]
-async fn one_payment_confirms_only_one_of_two_dates_that_are_pending_together() {
-    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    let text = format!("{HEADER}SWEEP,1,5,EUR");
-    fixture.mock.set_halted(true);
-    let submit_after = async |age, sent_count| {
-        while fixture.count_sent_transfers() < sent_count {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        fixture.submit_text(&text, age).await.unwrap()
-    };
-    let resume_chain = async {
-        while fixture.count_sent_transfers() < 2 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        fixture.mock.set_halted(false);
-    };
-    let (first, second, ()) = tokio::join!(submit_after(4, 0), submit_after(1, 1), resume_chain);
-    assert_counts(&first, &[(Finalized, 1)], false);
-    assert_counts(&second, &[(PaidBeforeDate, 1)], false);
-}
-
-#[tokio::test]
-async fn a_sent_row_with_a_reused_id_is_open_although_no_listed_validator_holds_it() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let mut fixture = Fixture::start(&text, 25).await;
-    assert_counts(
-        &fixture.look_up_text(&text, 0).await,
-        &[(Indeterminate, 1)],
-        true,
-    );
-    fixture.options.reuses_ids = true;
-    fixture.network.client_config.submit_timeout = Duration::from_millis(300);
-    fixture.mock.set_halted(true);
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Pending, 1)],
-        true,
-    );
-    assert_counts(
-        &fixture.look_up_text(&text, 0).await,
-        &[(Indeterminate, 1)],
-        true,
-    );
-}
-
-#[tokio::test]
-async fn an_expired_uuid_v7_needs_no_date() {
-    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    for (age, expected) in [(20, Expired), (1, Unknown)] {
-        let id = uuid::Builder::from_unix_timestamp_millis(fixture.get_date_ms(age), &[1; 10]);
-        let key =
-            fixture.parse_rows(&format!("{HEADER}{},1,5,EUR", id.into_uuid()), 0)[0].get_key();
-        let summary = look_up_key(
-            &fixture.network,
-            "",
-            key.into(),
-            None,
-            fixture.create_writer(),
-        );
-        assert_counts(
-            &summary.await.unwrap(),
-            &[(expected, 1)],
-            expected == Unknown,
-        );
-    }
-}
-
-#[tokio::test]
-async fn a_batch_is_not_sent_while_every_listed_validator_lags() {
-    let mut fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 2).await;
-    (0..3).for_each(|index| fixture.mock.set_behavior(index, Behavior::CutOff(Slot(3))));
-    let edited = format!("{BATCH_HEADER}1,6,EUR");
-    let error = fixture.submit_text(&edited, 2).await.unwrap_err();
-    assert!(error.to_string().contains("an edited row"), "{error:#}");
-    // Without the search for earlier uses, which these validators cannot complete either.
-    fixture.options.reuses_ids = true;
-    fixture.network.client_config.endpoints.truncate(3);
-    fixture.network.set_timeout(Duration::from_millis(200));
-    let error = fixture.submit_text(&edited, 2).await.unwrap_err();
-    assert!(error.is::<OutcomeOpen>(), "{error:#}");
+    let rows = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options).unwrap().rows;
+    let summary = submit_rows(&fixture.network, &rows, Some("future"), fixture.create_writer()).await;
+    assert!(assert_counts(summary, &[(NotSent, 1)]).has_open_rows());
     assert_eq!(fixture.count_sent_transfers(), 0);
-}
-
-#[tokio::test]
-async fn a_uuid_v7_that_was_paid_at_its_own_time_is_found_beyond_the_horizon() {
-    let time_ms = get_unix_time_ms() - convert_age_to_ms(80);
-    let id = uuid::Builder::from_unix_timestamp_millis(time_ms, &[1; 10]).into_uuid();
-    let text = format!("{HEADER}{id},1,5,EUR");
-    let fixture = Fixture::start(&text, 80).await;
-    let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_open_beside_use(&fixture, &summary, 1, 80);
-}
-
-#[tokio::test]
-async fn the_first_date_of_a_recorded_batch_renews_it_again() {
-    let mut fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 60).await;
-    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    for (age, expected) in [
-        (1, &[(AlreadyFinalized, 1), (Finalized, 1)][..]),
-        (0, &[(AlreadyFinalized, 2)]),
-    ] {
-        let summary = fixture.submit_text(&text, age).await.unwrap();
-        assert_counts(&summary, expected, false);
-    }
-}
-
-#[tokio::test]
-async fn the_search_for_a_renewal_spans_more_windows_than_a_request_has_keys() {
-    let age = 25 * MAX_KEYS_PER_LOOKUP as u64 / 2;
-    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
-    let text = format!("{HEADER}A,1,5,EUR\nB,1,5,EUR");
-    let summary = fixture.look_up_text(&text, age + 50).await;
-    assert_counts(&summary, &[(PaidAfterDate, 1), (Expired, 1)], false);
 }
 
 #[tokio::test]
 async fn previous_date_renews_the_output_of_a_dry_run() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 20).await;
-    let (text, mut output) = (format!("{HEADER}A,1,5,EUR\nB,1,7,EUR"), Vec::new());
-    write_rows(&fixture.parse_rows(&text, 20), &mut output).unwrap();
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(20));
-    let summary = (fixture.submit_text(str::from_utf8(&output).unwrap(), 0)).await;
-    assert_counts(
-        &summary.unwrap(),
-        &[(AlreadyFinalized, 1), (Finalized, 1)],
-        false,
-    );
-}
-
-#[tokio::test]
-async fn a_replayed_receipt_of_an_earlier_use_is_no_conflict() {
-    let mut fixture = Fixture::start(&format!("{HEADER}RENT,1,900,EUR"), 25).await;
-    let text = format!("{HEADER}RENT,1,950,EUR");
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Indeterminate, 1)],
-        true,
-    );
-    fixture.options.reuses_ids = true;
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Finalized, 1)],
-        false,
-    );
-    fixture.options.reuses_ids = false;
-    fixture.mock.set_behavior(0, Behavior::FirstUses);
-    assert_counts(
-        &fixture.look_up_text(&text, 0).await,
-        &[(Finalized, 1)],
-        false,
-    );
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(AlreadyFinalized, 1)],
-        false,
-    );
-    fixture.network.client_config.endpoints.truncate(1);
-    assert_counts(
-        &fixture.look_up_text(&text, 0).await,
-        &[(Indeterminate, 1)],
-        true,
-    );
-}
-
-#[tokio::test]
-async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its_period() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let fixture = Fixture::start(&text, 25).await;
-    assert_counts(
-        &fixture.look_up_text(&text, 10).await,
-        &[(PaidBeforeDate, 1)],
-        false,
-    );
-    assert_counts(
-        &fixture.look_up_text(&text, 70).await,
-        &[(PaidAfterDate, 1)],
-        false,
-    );
-    let summary = fixture
-        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 10)
-        .await;
-    assert_counts(&summary, &[(Expired, 1)], false);
-    let deadline_ms =
-        delmora_client::compute_dated_deadline_ms(fixture.get_date_ms(10), &Parameters::new(0));
-    let [start, deadline] = [deadline_ms - convert_age_to_ms(10), deadline_ms].map(TimeMs);
-    assert!(
-        summary.details[0].contains(&format!("from {start} through its deadline, {deadline}")),
-        "{summary}"
-    );
-}
-
-#[tokio::test]
-async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let fixture = Fixture::start(&text, 25).await;
-    for (added_ms, expected) in [(0, Indeterminate), (convert_age_to_ms(2), Rejected)] {
-        let mut rows = fixture.parse_rows(&text, 0);
-        let mut body = rows[0].unsigned.as_ref().to_body();
-        body.expires_at_ms += added_ms;
-        (rows[0].date_ms, rows[0].unsigned) =
-            (None, body.with_signature(Signature([0; 64])).unwrap());
-        let summary = submit_rows(
-            &fixture.network,
-            &rows,
-            &fixture.options,
-            fixture.create_writer(),
-        );
-        let summary = summary.await.unwrap();
-        match expected {
-            Indeterminate => assert_open_beside_use(&fixture, &summary, 1, 25),
-            _ => assert_counts(&summary, &[(expected, 1)], false),
-        }
-    }
-    assert_eq!(fixture.count_sent_transfers(), 0);
-}
-
-#[tokio::test]
-async fn a_row_without_a_proof_is_open() {
-    let text = format!("{HEADER}B,1,5,EUR");
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 1).await;
-    assert_counts(&fixture.look_up_text(&text, 0).await, &[(Unknown, 1)], true);
-    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::Unavailable));
-    fixture.network.set_timeout(Duration::from_millis(100));
-    assert!(
-        fixture
-            .submit_text(&text, 0)
-            .await
-            .unwrap_err()
-            .is::<OutcomeOpen>()
-    );
-}
-
-#[tokio::test]
-async fn an_edited_row_of_a_batch_is_refused_without_a_local_record() {
-    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR\n1,5,EUR\n2,7,EUR"), 2).await;
-    for rows in [
-        "1,5,EUR\n1,5,EUR\n2,8,EUR",
-        "1,5,EUR\n1,6,EUR\n2,7,EUR",
-        "2,8,EUR",
-    ] {
-        let error = fixture
-            .submit_text(&format!("{BATCH_HEADER}{rows}"), 2)
-            .await
-            .unwrap_err();
-        assert!(
-            error.to_string().contains("an edited row") && !error.is::<OutcomeOpen>(),
-            "{error}"
-        );
-    }
-    assert_eq!(fixture.count_sent_transfers(), 0);
-    let extended = format!("{BATCH_HEADER}1,5,EUR\n2,8,EUR\n1,5,EUR\n2,7,EUR");
-    let summary = fixture.submit_text(&extended, 2).await.unwrap();
-    assert_counts(&summary, &[(AlreadyFinalized, 3), (Finalized, 1)], false);
-}
-
-#[tokio::test]
-async fn a_recorded_batch_with_a_new_date_is_refused_beyond_the_horizon() {
-    let text = format!("{BATCH_HEADER}1,5,EUR");
-    let mut fixture = Fixture::start(&text, 60).await;
-    let network_id = fixture.mock.keys.genesis.get_network_id();
-    let name = Hash::compute(&[&network_id.0, &0_u32.to_be_bytes(), b"payroll"]);
-    let directory = fixture.state_directory.path().join("batches");
-    let (id, date_ms) = (
-        fixture.parse_rows(&text, 60)[0].get_key().id,
-        fixture.get_date_ms(60),
-    );
-    let contents = [
-        ("v1", id.to_vec()),
-        ("v2", [&id[..], &date_ms.to_be_bytes()].concat()),
-    ];
-    for (extension, content) in contents {
-        std::fs::create_dir_all(&directory).unwrap();
-        let path = directory.join(format!("{name}.{extension}"));
-        std::fs::write(&path, content).unwrap();
-        let modified = std::time::UNIX_EPOCH + Duration::from_millis(date_ms);
-        std::fs::File::open(&path)
-            .unwrap()
-            .set_modified(modified)
-            .unwrap();
-        for previous_age in [None, Some(10)] {
-            fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
-            let error = fixture.submit_text(&text, 0).await.unwrap_err();
-            assert!(
-                error.to_string().starts_with("line 2 was submitted"),
-                "{error}"
-            );
-        }
-        for (age, previous_date_ms) in [(60, None), (0, Some(date_ms))] {
-            fixture.options.previous_date_ms = previous_date_ms;
-            assert_counts(
-                &fixture.submit_text(&text, age).await.unwrap(),
-                &[(AlreadyFinalized, 1)],
-                false,
-            );
-        }
-        std::fs::remove_dir_all(&directory).unwrap();
-    }
-    assert_eq!(fixture.count_sent_transfers(), 0);
+    let (fixture, mut output) = (Fixture::start().await, Vec::new());
+    write_rows(&fixture.parse_rows(RENT, 50, None), &mut output).unwrap();
+    assert_counts(fixture.renew_text(str::from_utf8(&output).unwrap(), 0, 50).await, &[(Finalized, 1)]);
+    assert_counts(fixture.look_up_text(RENT, 50).await, &[(Finalized, 1)]);
 }
 
 #[test]
@@ -1040,7 +264,7 @@ fn a_date_option_that_contradicts_a_date_column_is_an_error() {
     );
     for (date, previous_date, expected) in [
         ("2027-01-11", None, "but --date is"),
-        ("2027-01-11", Some("2027-01-07"), "a file of their own"),
+        ("2027-01-11", Some("2027-01-07"), "no row has --date or --previous-date"),
         ("2027-01-06", Some("2027-01-06"), "needs a later --date"),
     ] {
         let error = parse_date(date, previous_date).unwrap_err().to_string();
@@ -1084,108 +308,16 @@ fn a_row_count_and_a_control_sum_reveal_a_truncated_file() {
     );
 }
 
-#[tokio::test]
-async fn a_row_with_a_forgotten_use_is_open_until_its_deadline() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let fixture = Fixture::start(&text, 25).await;
-    let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_counts(&summary, &[(Indeterminate, 1)], true);
-    let date = TimeMs(fixture.get_date_ms(25));
-    let advice = format!("under another date, {date}; if the row is that payment, it is paid");
-    assert!(summary.details[0].contains(&advice), "{summary}");
-    assert_eq!(fixture.count_sent_transfers(), 0);
-}
-
-/// The deadline at age 19 is in the second window after the use, for which no validator attests an absence.
-#[tokio::test]
-async fn an_expired_row_with_a_forgotten_use_is_proved_unpaid_and_can_be_renewed() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    for (use_age, age) in [(25, 19), (25, 15), (45, 15)] {
-        let mut fixture = Fixture::start(&text, use_age).await;
-        fixture.wait_for_later_time().await;
-        let summary = fixture.look_up_text(&text, age).await;
-        assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
-        assert!(!summary.details[0].contains("new id"), "{summary}");
-
-        fixture.options.reuses_ids = true;
-        assert_counts(
-            &fixture.submit_text(&text, age).await.unwrap(),
-            &[(Expired, 1)],
-            false,
-        );
-        fixture.options.previous_date_ms = Some(fixture.get_date_ms(age));
-        for expected in [Finalized, AlreadyFinalized] {
-            assert_counts(
-                &fixture.submit_text(&text, 0).await.unwrap(),
-                &[(expected, 1)],
-                false,
-            );
-        }
-        fixture.options.previous_date_ms = None;
-        assert_counts(
-            &fixture.look_up_text(&text, age).await,
-            &[(Finalized, 1)],
-            false,
-        );
-    }
-}
-
-#[tokio::test]
-async fn a_paid_row_with_a_reused_id_is_open_while_the_listed_validators_lag() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let mut fixture = Fixture::start(&text, 25).await;
-    let slot = fixture.mock.get_finalized_slot();
-    fixture.options.reuses_ids = true;
-    assert_counts(
-        &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Finalized, 1)],
-        false,
-    );
-    let other_directory = tempfile::tempdir().unwrap();
-    fixture.network.state_directory = other_directory.path().into();
-    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::CutOff(slot)));
-    assert_counts(
-        &fixture.look_up_text(&text, 0).await,
-        &[(Indeterminate, 1)],
-        true,
-    );
-}
-
-#[tokio::test]
-async fn the_reason_names_every_use_and_first_one_with_equal_content() {
-    let format_file = |amount| format!("{HEADER}RENT,1,{amount},EUR");
-    let fixture = Fixture::start_empty(4, 100).await;
-    for (amount, age) in [(100, 30), (950, 18), (200, 6)] {
-        fixture.pay_text(&format_file(amount), age).await;
-    }
-    fixture.mock.set_lag_ms(0).await;
-    let summary = fixture.submit_text(&format_file(950), 0).await.unwrap();
-    assert_open_beside_use(&fixture, &summary, 1, 18);
-    for age in [30, 6] {
-        let expected = format!("under the date {};", TimeMs(fixture.get_date_ms(age)));
-        assert!(summary.details[0].contains(&expected), "{summary}");
-    }
-}
-
-#[tokio::test]
-async fn an_expired_row_is_open_while_the_listed_validators_produce_only_old_blocks() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    fixture.network.client_config.read_timeout = Duration::from_secs(5);
-    fixture.mock.set_lag_ms(600_000).await;
-    let summary = fixture
-        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 60)
-        .await;
-    assert_counts(&summary, &[(Indeterminate, 1)], true);
-    assert!(summary.details[0].contains("halted"), "{summary}");
-    fixture.mock.set_lag_ms(0).await;
-    // This client has seen a recent block, so it accepts the absence.
-    let summary = fixture
-        .look_up_text(&format!("{HEADER}C,1,5,EUR"), 60)
-        .await;
-    assert_counts(&summary, &[(Expired, 1)], false);
-    fixture.mock.set_lag_ms(600_000).await;
-    let summary = fixture
-        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 60)
-        .await;
-    assert_counts(&summary, &[(Pending, 1)], true);
+#[test]
+fn previous_date_leaves_the_rows_of_other_dates_unchanged() {
+    let [old_ms, other_ms, new_ms] = ["2027-01-06", "2027-01-07", "2027-01-11"].map(|text| Some(text.parse::<TimeMs>().unwrap().0));
+    let options = InputOptions {
+        date_ms: new_ms,
+        previous_date_ms: old_ms,
+        ..get_default_options()
+    };
+    let text = b"id,date,creditor_member,amount,currency\nA,2027-01-06,1,5,EUR\nB,2027-01-07,1,5,EUR";
+    let rows = TransferFile::parse(text, &crate::files::GENESIS, &options).unwrap().rows;
+    let dates_ms = Vec::from_iter(rows.iter().map(|row| (row.date_ms, row.previous_date_ms)));
+    assert_eq!(dates_ms, [(new_ms, old_ms), (other_ms, None)]);
 }
