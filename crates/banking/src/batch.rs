@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{Client, PaymentResult, PaymentStatus};
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{
-    Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, TransferKey, make_batch_marker_id,
+    Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, TransferKey, derive_batch_marker_id,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::OnceCell;
@@ -82,7 +82,10 @@ impl<'a> Batch<'a> {
     }
 
     /// Obtains the file's marker for each debtor in `secret_keys`, or refuses the file.
-    pub async fn acquire_markers(&self, secret_keys: &BTreeMap<MemberId, SecretKey>) -> Result<Permission> {
+    pub async fn acquire_markers(
+        &self,
+        secret_keys: &BTreeMap<MemberId, SecretKey>,
+    ) -> Result<Permission> {
         if self.network.verifier.get_switch_slot().is_none() {
             ensure!(
                 self.is_every_id_used().await?,
@@ -90,7 +93,9 @@ impl<'a> Batch<'a> {
             );
             return Ok(Permission::LookUp);
         }
-        let mut claims = secret_keys.iter().map(|(debtor, key)| self.acquire_marker(*debtor, key));
+        let mut claims = secret_keys
+            .iter()
+            .map(|(debtor, key)| self.acquire_marker(*debtor, key));
         // The lowest debtor decides a race, so that two files do not take one marker each.
         if let Some(claim) = claims.next()
             && claim.await? == Permission::LookUp
@@ -104,15 +109,22 @@ impl<'a> Batch<'a> {
         })
     }
 
-    async fn acquire_marker(&self, debtor_member: MemberId, secret_key: &SecretKey) -> Result<Permission> {
+    async fn acquire_marker(
+        &self,
+        debtor_member: MemberId,
+        secret_key: &SecretKey,
+    ) -> Result<Permission> {
         let mut previous = None;
         for number in 0.. {
-            let id = make_batch_marker_id(&normalize_text(self.name), number);
-            let look_up_marker = || self.client.look_up_marker(TransferKey { debtor_member, id });
+            let id = derive_batch_marker_id(&normalize_text(self.name), number);
+            let key = TransferKey { debtor_member, id };
+            let look_up_marker = || self.client.look_up_marker(key);
             // A false `None` is harmless, because the ledger decides the submission.
             let (stored, _) = match (look_up_marker().await?, &previous) {
                 (Some(found), _) => found,
-                (None, Some((row_count, marker))) if !self.contains_rows(*row_count, marker).await? => {
+                (None, Some((row_count, marker)))
+                    if !self.contains_rows(*row_count, marker).await? =>
+                {
                     // Another run may have taken this marker and paid rows during the check.
                     (look_up_marker().await?).ok_or_else(|| self.describe_refusal(*row_count))?
                 }
@@ -122,9 +134,10 @@ impl<'a> Batch<'a> {
                     {
                         return Ok(permission);
                     }
-                    let body = self.marker.to_body(debtor_member, id);
-                    (self.client.submit_marker(&body, secret_key).await)
-                        .with_context(|| format!("the marker of --batch-id {:?} has no receipt", self.name))?
+                    let body = self.marker.to_body(key, 0);
+                    (self.client.submit_marker(&body, secret_key).await).with_context(|| {
+                        format!("the marker of --batch-id {:?} has no receipt", self.name)
+                    })?
                 }
             };
             match stored.as_ref().get_marker() {
@@ -132,7 +145,9 @@ impl<'a> Batch<'a> {
                 Some(Marker::Batch { row_count, .. }) if row_count >= self.rows.len() as u64 => {
                     return Err(self.describe_refusal(row_count));
                 }
-                Some(marker @ Marker::Batch { row_count, .. }) => previous = Some((row_count, marker)),
+                Some(marker @ Marker::Batch { row_count, .. }) => {
+                    previous = Some((row_count, marker))
+                }
                 // Every run skips an id that another kind of body has used.
                 _ => {}
             }
@@ -142,8 +157,12 @@ impl<'a> Batch<'a> {
 
     fn describe_refusal(&self, row_count: u64) -> anyhow::Error {
         let advice = match self.is_cancellation {
-            true => "Pass the submitted file, or cancel single rows with the --id that `delmora transfer status --output` lists for it",
-            false => "Submit that file unchanged. New rows go after its last row. To replace a row, cancel it with `delmora transfer cancel --id`, and append its replacement only if it is `cancelled`",
+            true => {
+                "Pass the submitted file, or cancel single rows with the --id that `delmora transfer status --output` lists for it"
+            }
+            false => {
+                "Submit that file unchanged. New rows go after its last row. To replace a row, cancel it with `delmora transfer cancel --id`, and append its replacement only if it is `cancelled`"
+            }
         };
         anyhow::anyhow!(InvalidInput(format!(
             "--batch-id {:?} names a file of {row_count} rows, and this file of {} rows neither equals nor extends it. Nothing was sent, because an edited row has a new id and would be paid beside its original. {advice}",
@@ -172,12 +191,17 @@ impl<'a> Batch<'a> {
             let record_use = |index: usize, result: PaymentResult| {
                 uses[index] = match result.applied {
                     Some((_, finality)) => RowUse::Used(finality.slot),
-                    None if result.status == PaymentStatus::Indeterminate => RowUse::Undecided(result.reason),
+                    None if result.status == PaymentStatus::Indeterminate => {
+                        RowUse::Undecided(result.reason)
+                    }
                     None => RowUse::Unused,
                 };
                 anyhow::Ok(())
             };
-            (self.client.look_up_payments(self.rows.iter().map(Row::to_payment), record_use)).await?;
+            (self
+                .client
+                .look_up_payments(self.rows.iter().map(Row::to_payment), record_use))
+            .await?;
             anyhow::Ok(uses)
         };
         Ok(self.uses.get_or_try_init(look_up_rows).await?)
@@ -197,26 +221,37 @@ impl<'a> Batch<'a> {
 
     async fn is_every_id_used(&self) -> Result<bool> {
         let uses = self.look_up_uses().await?;
-        Ok(uses.iter().all(|row_use| matches!(row_use, RowUse::Used(_))))
+        Ok(uses
+            .iter()
+            .all(|row_use| matches!(row_use, RowUse::Used(_))))
     }
 
     /// Checks a name without a marker against the payments before protocol version 4, which has none.
     /// Returns `None` if the name is free.
     async fn check_unmarked_rows(&self, debtor: MemberId) -> Result<Option<Permission>> {
-        let Some(switch_slot) = (self.network.verifier.get_switch_slot()).filter(|slot| *slot > Slot(1)) else {
+        let Some(switch_slot) =
+            (self.network.verifier.get_switch_slot()).filter(|slot| *slot > Slot(1))
+        else {
             return Ok(None);
         };
         let uses = self.look_up_uses().await?;
-        let is_earlier_use = |row_use: &RowUse| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot);
+        let is_earlier_use =
+            |row_use: &RowUse| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot);
         let paid_index = uses.iter().position(is_earlier_use);
         if paid_index.is_some() && self.is_every_id_used().await? {
             return Ok(Some(Permission::LookUp));
         }
         self.require_decided_uses(uses)?;
-        let evidence = match (self.find_omitted_payment(debtor, switch_slot).await?, paid_index) {
+        let evidence = match (
+            self.find_omitted_payment(debtor, switch_slot).await?,
+            paid_index,
+        ) {
             (Some(description), _) => format!("{description}, which this file lacks"),
             (None, Some(_)) if self.is_cancellation => return Ok(Some(Permission::Sign)),
-            (None, Some(index)) => format!("line {} is paid, and other rows are not", self.rows[index].line),
+            (None, Some(index)) => format!(
+                "line {} is paid, and other rows are not",
+                self.rows[index].line
+            ),
             (None, None) => return Ok(None),
         };
         bail!(InvalidInput(format!(
@@ -227,10 +262,19 @@ impl<'a> Batch<'a> {
 
     /// Describes a payment under this name that the file lacks, from the horizon of its first date
     /// until `switch_slot`. It reveals a file in which every paid row is edited.
-    async fn find_omitted_payment(&self, debtor: MemberId, switch_slot: Slot) -> Result<Option<String>> {
+    async fn find_omitted_payment(
+        &self,
+        debtor: MemberId,
+        switch_slot: Slot,
+    ) -> Result<Option<String>> {
         let configuration = self.client.get_configuration();
-        let dates_ms = self.rows.iter().filter_map(|row| row.previous_date_ms.or(row.date_ms));
-        let horizon_ms = dates_ms.min().map_or(0, |date_ms| compute_horizon_ms(date_ms, configuration.get_parameters()));
+        let dates_ms = self
+            .rows
+            .iter()
+            .filter_map(|row| row.previous_date_ms.or(row.date_ms));
+        let horizon_ms = dates_ms.min().map_or(0, |date_ms| {
+            compute_horizon_ms(date_ms, configuration.get_parameters())
+        });
         let finalized_slot = self.client.get_finalized_slot().await?;
         let first_slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
             .max(configuration.get_last_version_1_slot().next());
@@ -249,7 +293,8 @@ impl<'a> Batch<'a> {
                 let omitted = list_unsigned_transfers(slot).into_iter().find(|transfer| {
                     let body = transfer.as_ref().to_body();
                     body.debtor_member == debtor
-                        && iter_content_ids(&body, self.name).find(|id| !ids.contains(id)) == Some(body.id)
+                        && iter_content_ids(&body, self.name).find(|id| !ids.contains(id))
+                            == Some(body.id)
                 });
                 if let Some(transfer) = omitted {
                     let content = describe_content(transfer.as_ref());

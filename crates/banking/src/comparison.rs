@@ -95,7 +95,9 @@ impl<'a> Comparison<'a> {
         let mut indices_by_key = HashMap::new();
         for (index, row) in file.rows.iter().enumerate() {
             for key in row.iter_keys() {
-                (indices_by_key.entry(key)).or_insert_with(|| Vec::with_capacity(1)).push(index);
+                (indices_by_key.entry(key))
+                    .or_insert_with(|| Vec::with_capacity(1))
+                    .push(index);
             }
         }
         Ok(Self {
@@ -116,15 +118,27 @@ impl<'a> Comparison<'a> {
     }
 
     /// Of several rows that `transfer` can have paid, it takes the one with its expiry, or else the first.
-    fn take_matching_row(&mut self, timestamp_ms: u64, transfer: TransferRef<'_>) -> Option<&'a Row> {
+    fn take_matching_row(
+        &mut self,
+        timestamp_ms: u64,
+        transfer: TransferRef<'_>,
+    ) -> Option<&'a Row> {
         let (index, _) = (self.indices_by_key.get(&transfer.get_key())?.iter())
             .filter_map(|index| Some((*index, self.rows[*index]?)))
-            .filter(|(_, row)| row.classify_id_use(transfer, timestamp_ms, &self.parameters) == Verdict::Finalized)
-            .min_by_key(|(_, row)| row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms())?;
+            .filter(|(_, row)| {
+                row.classify_id_use(transfer, timestamp_ms, &self.parameters) == Verdict::Finalized
+            })
+            .min_by_key(|(_, row)| {
+                row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
+            })?;
         self.rows[index].take()
     }
 
-    pub(crate) fn add_transfer(&mut self, (slot, timestamp_ms): (Slot, u64), transfer: TransferRef<'_>) -> Result<()> {
+    pub(crate) fn add_transfer(
+        &mut self,
+        (slot, timestamp_ms): (Slot, u64),
+        transfer: TransferRef<'_>,
+    ) -> Result<()> {
         let Some(row) = self.take_matching_row(timestamp_ms, transfer) else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)

@@ -107,7 +107,9 @@ pub struct Coverage {
 impl Coverage {
     pub(crate) fn add_block(&mut self, block: &FinalizedBlock) {
         let slot = block.link.slot;
-        let applied_count = (block.outcomes.iter()).filter(|outcome| **outcome == Outcome::Applied).count();
+        let applied_count = (block.outcomes.iter())
+            .filter(|outcome| **outcome == Outcome::Applied)
+            .count();
         let skipped_count = (block.iter_outcomes())
             .filter(|(transfer, outcome)| *outcome != Outcome::Applied && !transfer.is_marker())
             .count();

@@ -138,6 +138,9 @@ impl Network {
 
     /// Starts a client on the current tokio runtime.
     pub fn start_client(&self) -> Result<Client> {
-        Ok(Client::new(self.client_config.clone(), self.verifier.clone())?)
+        Ok(Client::new(
+            self.client_config.clone(),
+            self.verifier.clone(),
+        )?)
     }
 }

@@ -239,7 +239,11 @@ fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
 /// Returns a slot below which every timestamp is before `from_time`, by bisection over certified headers.
 ///
 /// By S5, a block's timestamp is at least that of every block one window or more before it.
-pub(crate) async fn find_first_slot(client: &Client, from_time: TimeMs, finalized_slot: Slot) -> Result<Slot> {
+pub(crate) async fn find_first_slot(
+    client: &Client,
+    from_time: TimeMs,
+    finalized_slot: Slot,
+) -> Result<Slot> {
     let is_before = async |slot| {
         let header = client.get_certified_header(slot).await?;
         Ok(header.is_none_or(|header| header.timestamp_ms < from_time.0))

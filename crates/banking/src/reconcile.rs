@@ -181,7 +181,12 @@ pub async fn reconcile_range(
         let applied = block
             .iter_outcomes()
             .filter_map(|(transfer, outcome)| (outcome == Outcome::Applied).then_some(transfer));
-        add_slot((header.slot, header.timestamp_ms), applied, &mut positions, &mut comparison)?;
+        add_slot(
+            (header.slot, header.timestamp_ms),
+            applied,
+            &mut positions,
+            &mut comparison,
+        )?;
     }
     Ok(Reconciliation {
         coverage,

@@ -10,10 +10,10 @@ use indicatif::ProgressBar;
 use uuid::Uuid;
 
 use crate::error::InvalidInput;
-use crate::row_result::{RowResult, RowStatus, Subject, describe_key};
 use crate::network::Network;
 use crate::output::{OutputFile, OutputKind, create_progress_bar};
 use crate::receipt_file::ReceiptAppender;
+use crate::row_result::{RowResult, RowStatus, Subject, describe_key};
 use crate::text::escape_cell;
 
 pub(crate) const MAX_LISTED_ROW_COUNT: usize = 20;
@@ -68,7 +68,11 @@ impl std::fmt::Display for Summary {
         let mut lines = self.details.clone();
         if self.counts.values().sum::<u64>() > 1 {
             // Two statuses have the name `expired`.
-            let counts = Vec::from_iter(self.counts.iter().map(|(status, count)| (status.get_name(), count)));
+            let counts = Vec::from_iter(
+                self.counts
+                    .iter()
+                    .map(|(status, count)| (status.get_name(), count)),
+            );
             for group in counts.chunk_by(|left, right| left.0 == right.0) {
                 let count: u64 = group.iter().map(|(_, count)| *count).sum();
                 lines.push(format!("{}: {count}", group[0].0));

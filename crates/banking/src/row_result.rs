@@ -73,7 +73,10 @@ impl RowStatus {
     pub fn is_final(self) -> bool {
         use RowStatus::*;
         self.is_finalized()
-            || matches!(self, Cancelled | PaidBeforeDate | Conflict | Expired { is_final: true })
+            || matches!(
+                self,
+                Cancelled | PaidBeforeDate | Conflict | Expired { is_final: true }
+            )
     }
 }
 
@@ -154,7 +157,11 @@ impl RowResult {
     }
 
     /// Converts the client's `result` for `subject`.
-    pub fn from_payment(subject: Subject<'_>, result: PaymentResult, parameters: &Parameters) -> Self {
+    pub fn from_payment(
+        subject: Subject<'_>,
+        result: PaymentResult,
+        parameters: &Parameters,
+    ) -> Self {
         let Some((transfer, finality)) = result.applied else {
             return convert_unused(subject, result, parameters);
         };
@@ -198,13 +205,20 @@ impl RowResult {
 }
 
 /// Converts a `result` that rests on no receipt.
-fn convert_unused(subject: Subject<'_>, result: PaymentResult, parameters: &Parameters) -> RowResult {
+fn convert_unused(
+    subject: Subject<'_>,
+    result: PaymentResult,
+    parameters: &Parameters,
+) -> RowResult {
     const RENEWAL_ADVICE: &str = "renew it with --date NEW and its first date as --previous-date";
     let get_deadline = || {
         let payment = subject.to_payment();
         let window_ms = parameters.get_deduplication_window_ms();
         let expiry_ms = payment.compute_expiry_ms(parameters)?;
-        payment.get_key().get_deadline_ms(expiry_ms, window_ms).map(TimeMs)
+        payment
+            .get_key()
+            .get_deadline_ms(expiry_ms, window_ms)
+            .map(TimeMs)
     };
     let reason = match result.status {
         PaymentStatus::Expired { is_final: true } => format!(
@@ -212,7 +226,9 @@ fn convert_unused(subject: Subject<'_>, result: PaymentResult, parameters: &Para
         ),
         PaymentStatus::Expired { is_final: false } => format!(
             "it was not paid by its deadline{}, but its id can still be used: {RENEWAL_ADVICE}, or run `delmora transfer cancel` before paying in another way",
-            get_deadline().map(|time| format!(", {time}")).unwrap_or_default()
+            get_deadline()
+                .map(|time| format!(", {time}"))
+                .unwrap_or_default()
         ),
         PaymentStatus::Unknown if result.was_submitted => {
             return RowResult::new(RowStatus::Pending, result.reason);
@@ -232,7 +248,11 @@ fn describe_differences(row: &Row, applied: TransferRef<'_>) -> Option<String> {
 }
 
 pub(crate) fn describe_key(key: TransferKey) -> String {
-    format!("transfer {} of member {}", Uuid::from_bytes(key.id), key.debtor_member)
+    format!(
+        "transfer {} of member {}",
+        Uuid::from_bytes(key.id),
+        key.debtor_member
+    )
 }
 
 pub(crate) fn describe_content(transfer: TransferRef<'_>) -> String {

@@ -35,23 +35,43 @@ pub fn read_lookup_rows(
 }
 
 /// Looks up one id, and describes the content that took effect.
-pub async fn look_up_id(network: &Network, query: &IdQuery, writer: ResultWriter) -> Result<Summary> {
+pub async fn look_up_id(
+    network: &Network,
+    query: &IdQuery,
+    writer: ResultWriter,
+) -> Result<Summary> {
     look_up_subjects(network, &[Subject::Id(query)], writer).await
 }
 
 /// Looks up `rows`.
-pub async fn look_up_rows(network: &Network, rows: &[Row], writer: ResultWriter) -> Result<Summary> {
-    look_up_subjects(network, &Vec::from_iter(rows.iter().map(Subject::Row)), writer).await
+pub async fn look_up_rows(
+    network: &Network,
+    rows: &[Row],
+    writer: ResultWriter,
+) -> Result<Summary> {
+    look_up_subjects(
+        network,
+        &Vec::from_iter(rows.iter().map(Subject::Row)),
+        writer,
+    )
+    .await
 }
 
-async fn look_up_subjects(network: &Network, subjects: &[Subject<'_>], mut writer: ResultWriter) -> Result<Summary> {
+async fn look_up_subjects(
+    network: &Network,
+    subjects: &[Subject<'_>],
+    mut writer: ResultWriter,
+) -> Result<Summary> {
     let client = network.start_client()?;
     // It verifies a proof, because the validators of another network would answer `unknown`.
     client.get_finalized_slot().await?;
     let payments = subjects.iter().map(|subject| subject.to_payment());
     let write_result = |index: usize, result| {
         let (subject, configuration) = (subjects[index], client.get_configuration());
-        writer.write_result(subject, RowResult::from_payment(subject, result, configuration.get_parameters()))
+        writer.write_result(
+            subject,
+            RowResult::from_payment(subject, result, configuration.get_parameters()),
+        )
     };
     client.look_up_payments(payments, write_result).await?;
     writer.finish(RowStatus::is_finalized)

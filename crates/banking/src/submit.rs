@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::{Error, PaymentResult};
+use delmora_client::{Error, MigrationProgress, PaymentResult};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, SecretKey};
 
@@ -58,10 +58,7 @@ pub fn compute_totals(rows: &[Row]) -> Totals {
 }
 
 /// Returns the key of every debtor in `rows`, or names the first row whose key is not available or not valid.
-pub fn collect_secret_keys(
-    network: &Network,
-    rows: &[Row],
-) -> Result<SecretKeys> {
+pub fn collect_secret_keys(network: &Network, rows: &[Row]) -> Result<SecretKeys> {
     let mut keys = SecretKeys::new();
     for row in rows {
         let member = row.unsigned.as_ref().get_debtor_member();
@@ -94,22 +91,41 @@ fn find_valid_key(network: &Network, member: MemberId) -> Result<&SecretKey> {
 /// Submits `rows` and waits for their outcomes. `batch_id` is the name from which their ids derive, if any.
 ///
 /// An error is [`OutcomeOpen`] unless the input is invalid, since an earlier run may have sent a row.
-pub async fn submit_rows(network: &Network, rows: &[Row], batch_id: Option<&str>, mut writer: ResultWriter) -> Result<Summary> {
-    let (keys, now_ms, mut subjects) = (collect_secret_keys(network, rows)?, get_unix_time_ms(), Vec::new());
+pub async fn submit_rows(
+    network: &Network,
+    rows: &[Row],
+    batch_id: Option<&str>,
+    mut writer: ResultWriter,
+) -> Result<Summary> {
+    let (keys, now_ms, mut subjects) = (
+        collect_secret_keys(network, rows)?,
+        get_unix_time_ms(),
+        Vec::new(),
+    );
     for row in rows {
         let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) else {
             subjects.push(Subject::Row(row));
             continue;
         };
-        let reason = format!("its date, {date}, has not come; a date without a time and offset means 00:00 UTC");
-        writer.write_result(Subject::Row(row), RowResult::new(RowStatus::NotSent, reason))?;
+        let reason = format!(
+            "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
+        );
+        writer.write_result(
+            Subject::Row(row),
+            RowResult::new(RowStatus::NotSent, reason),
+        )?;
     }
     let batch = batch_id.map(|name| (name, rows));
     send_subjects(network, Operation::Submit, &subjects, batch, &keys, writer).await
 }
 
 /// Cancels each of `rows` whose id is unused, and reports the others. See [`submit_rows`].
-pub async fn cancel_rows(network: &Network, rows: &[Row], batch_id: Option<&str>, writer: ResultWriter) -> Result<Summary> {
+pub async fn cancel_rows(
+    network: &Network,
+    rows: &[Row],
+    batch_id: Option<&str>,
+    writer: ResultWriter,
+) -> Result<Summary> {
     let keys = collect_secret_keys(network, rows)?;
     let subjects = Vec::from_iter(rows.iter().map(Subject::Row));
     let batch = batch_id.map(|name| (name, rows));
@@ -117,17 +133,35 @@ pub async fn cancel_rows(network: &Network, rows: &[Row], batch_id: Option<&str>
 }
 
 /// Cancels one id if it is unused, and otherwise describes the content that took effect.
-pub async fn cancel_id(network: &Network, query: &IdQuery, writer: ResultWriter) -> Result<Summary> {
+pub async fn cancel_id(
+    network: &Network,
+    query: &IdQuery,
+    writer: ResultWriter,
+) -> Result<Summary> {
     let member = query.key.key.debtor_member;
     let keys = SecretKeys::from([(member, find_valid_key(network, member)?.clone())]);
-    send_subjects(network, Operation::Cancel, &[Subject::Id(query)], None, &keys, writer).await
+    send_subjects(
+        network,
+        Operation::Cancel,
+        &[Subject::Id(query)],
+        None,
+        &keys,
+        writer,
+    )
+    .await
 }
 
 /// Imports the ids that `member` used before protocol version 4. It continues where any machine has stopped.
 pub async fn migrate_member(network: &Network, member: MemberId) -> Result<()> {
     let (secret_key, client) = (find_valid_key(network, member)?, network.start_client()?);
-    let _progress = create_progress_bar(0, "slots");
-    Ok(client.migrate_member(member, secret_key).await?)
+    let bar = create_progress_bar(0, "slots");
+    let show_progress = |progress: MigrationProgress| {
+        bar.set_length(progress.last_slot.0);
+        bar.set_position(progress.slot.0);
+    };
+    Ok(client
+        .migrate_member_with_progress(member, secret_key, show_progress)
+        .await?)
 }
 
 /// `batch` is the name and all rows of a file without ids. After a timeout, the client gets no further payment.
@@ -144,12 +178,19 @@ async fn send_subjects(
         InvalidInput("an empty --batch-id only looks up a file that was paid without one; to pay or cancel the rest of that file, pass its --dry-run output".into())
     );
     let client = network.start_client()?;
-    let start_slot = (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
+    let start_slot =
+        (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
     let permission = match batch.filter(|_| !subjects.is_empty()) {
         None => Permission::Sign,
         Some((name, rows)) => {
-            let batch = Batch::new((network, &client), name, rows, operation == Operation::Cancel);
-            (batch.acquire_markers(keys).await).map_err(|error| OutcomeOpen::before_sending().mark_error(error))?
+            let batch = Batch::new(
+                (network, &client),
+                name,
+                rows,
+                operation == Operation::Cancel,
+            );
+            (batch.acquire_markers(keys).await)
+                .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?
         }
     };
     let (has_timed_out, taken_count) = (Cell::new(false), Cell::new(0));
@@ -161,7 +202,11 @@ async fn send_subjects(
         if matches!(result.error, Some(Error::Timeout { .. })) {
             has_timed_out.set(true);
         }
-        let (subject, was_submitted, configuration) = (subjects[index], result.was_submitted, client.get_configuration());
+        let (subject, was_submitted, configuration) = (
+            subjects[index],
+            result.was_submitted,
+            client.get_configuration(),
+        );
         let mut result = RowResult::from_payment(subject, result, configuration.get_parameters());
         if operation == Operation::Submit
             && result.status == RowStatus::Finalized
@@ -174,12 +219,23 @@ async fn send_subjects(
     let get_key = |member| &keys[&member];
     match (permission, operation) {
         (Permission::LookUp, _) => client.look_up_payments(payments, write_result).await,
-        (_, Operation::Submit) => client.submit_payments(payments, get_key, write_result).await,
-        (_, Operation::Cancel) => client.cancel_payments(payments, get_key, write_result).await,
+        (_, Operation::Submit) => {
+            client
+                .submit_payments(payments, get_key, write_result)
+                .await
+        }
+        (_, Operation::Cancel) => {
+            client
+                .cancel_payments(payments, get_key, write_result)
+                .await
+        }
     }
     .with_context(|| OutcomeOpen("the submission is incomplete".into()))?;
     for subject in &subjects[taken_count.get()..] {
-        writer.write_result(*subject, RowResult::new(RowStatus::NotSent, "an earlier row timed out"))?;
+        writer.write_result(
+            *subject,
+            RowResult::new(RowStatus::NotSent, "an earlier row timed out"),
+        )?;
     }
     writer.finish(match operation {
         Operation::Submit => RowStatus::is_finalized,

@@ -152,8 +152,8 @@ impl<'a> RowCollector<'a> {
         if let Some(date_ms) = date_ms {
             let parameters = self.configuration.get_parameters();
             // The output of --dry-run states the expiry that follows from its date.
-            let previous_expiry_ms = previous_date_ms
-                .map(|previous_ms| compute_expiry_ms(previous_ms, 0, parameters));
+            let previous_expiry_ms =
+                previous_date_ms.map(|previous_ms| compute_expiry_ms(previous_ms, 0, parameters));
             let stated_ms =
                 Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != previous_expiry_ms);
             body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);

@@ -5,7 +5,9 @@ use std::iter::once;
 
 use delmora_client::{Payment, PaymentSubject};
 use delmora_types::api::Verdict;
-use delmora_types::{IdKind, MemberId, Parameters, Transfer, TransferKey, TransferRef, make_renewal_id};
+use delmora_types::{
+    IdKind, MemberId, Parameters, Transfer, TransferKey, TransferRef, derive_renewal_id,
+};
 
 use super::column::Column;
 
@@ -50,7 +52,7 @@ impl Row {
     /// Iterates over the keys under which the row can be paid: its own, and that of a dated id's renewal.
     pub(crate) fn iter_keys(&self) -> impl Iterator<Item = TransferKey> + use<> {
         let key = self.get_key();
-        let renewal_id = (key.get_kind() == IdKind::Dated).then(|| make_renewal_id(&key.id));
+        let renewal_id = (key.get_kind() == IdKind::Dated).then(|| derive_renewal_id(&key.id));
         once(key).chain(renewal_id.map(|id| TransferKey { id, ..key }))
     }
 
@@ -67,9 +69,15 @@ impl Row {
     }
 
     /// Returns what a transfer with one of the row's keys means for it, whatever its content is.
-    pub(crate) fn classify_id_use(&self, applied: TransferRef<'_>, timestamp_ms: u64, parameters: &Parameters) -> Verdict {
+    pub(crate) fn classify_id_use(
+        &self,
+        applied: TransferRef<'_>,
+        timestamp_ms: u64,
+        parameters: &Parameters,
+    ) -> Verdict {
         let payment = self.build_payment(PaymentSubject::Key((&self.unsigned).into()));
-        (payment.classify_use(applied, timestamp_ms, parameters)).expect("only a body can be malformed")
+        (payment.classify_use(applied, timestamp_ms, parameters))
+            .expect("only a body can be malformed")
     }
 }
 

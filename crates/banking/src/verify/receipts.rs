@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, GenesisVerifier, Hash, Slot, Transfer, Verifier};
+use delmora_types::{Fingerprints, GenesisVerifier, Hash, Marker, Slot, Transfer, Verifier};
 
 use super::live::{SavedSlot, find_void_slots};
 use crate::amount::Totals;
@@ -26,6 +26,8 @@ type Fingerprint = [u8; 16];
 pub struct ReceiptReport {
     /// The number of distinct payments that are proved to have taken effect.
     pub transfer_count: u64,
+    /// The number of distinct markers, such as cancellations. They are in no total or listing.
+    pub marker_count: u64,
     /// The number of receipts that repeat one of them.
     pub repeat_count: u64,
     /// The number of void receipts, each of which has a valid replacement.
@@ -34,7 +36,7 @@ pub struct ReceiptReport {
     pub inclusion_only_count: usize,
     /// The sum of the distinct payments.
     pub totals: Totals,
-    /// Descriptions of the first payments.
+    /// Descriptions of the first payments and markers.
     pub details: Vec<String>,
 }
 
@@ -137,6 +139,20 @@ fn build_report(
             continue;
         }
         file.included.remove(&payment.fingerprints.1);
+        if let Some(marker) = transfer.get_marker() {
+            report.marker_count += 1;
+            if report.details.len() < MAX_LISTED_ROW_COUNT {
+                let content = match marker {
+                    Marker::Cancel => "cancelled".into(),
+                    _ => describe_content(transfer),
+                };
+                report.details.push(format!(
+                    "{} in slot {slot}: {content}",
+                    describe_key(transfer.get_key())
+                ));
+            }
+            continue;
+        }
         report.transfer_count += 1;
         report.totals.add_transfer(transfer);
         if report.details.len() < MAX_LISTED_ROW_COUNT {

@@ -51,7 +51,9 @@ impl PaymentStatus {
 type PaidSlots = HashMap<TransferKey, Option<Slot>>;
 
 fn create_paid_slots<'a>(rows: impl Iterator<Item = &'a Row>) -> PaidSlots {
-    rows.flat_map(Row::iter_keys).map(|key| (key, None)).collect()
+    rows.flat_map(Row::iter_keys)
+        .map(|key| (key, None))
+        .collect()
 }
 
 fn find_paid_slot(row: &Row, paid_slots: &PaidSlots) -> Option<Slot> {
@@ -69,7 +71,10 @@ fn record_paid_slots(part: &StatementPart, paid_slots: &mut PaidSlots) {
 }
 
 /// Returns the indices of the `rows` whose cancellation is proved. A certificate that may not look them up proves none.
-async fn find_cancelled_rows(client: &Client, rows: impl Iterator<Item = &Row>) -> Result<HashSet<usize>> {
+async fn find_cancelled_rows(
+    client: &Client,
+    rows: impl Iterator<Item = &Row>,
+) -> Result<HashSet<usize>> {
     let mut indices = HashSet::new();
     let record_result = |index, result: PaymentResult| {
         if result.status == delmora_client::PaymentStatus::Cancelled {
@@ -77,7 +82,10 @@ async fn find_cancelled_rows(client: &Client, rows: impl Iterator<Item = &Row>) 
         }
         Ok(())
     };
-    match client.look_up_payments(rows.map(Row::to_payment), record_result).await {
+    match client
+        .look_up_payments(rows.map(Row::to_payment), record_result)
+        .await
+    {
         Ok(()) | Err(Error::Unauthorized { .. }) => Ok(indices),
         Err(error) => Err(error.into()),
     }
@@ -104,10 +112,16 @@ impl StatementReport {
         let Some(member) = self.coverage.member else {
             return Ok(());
         };
-        let has_first_slot = self.times.start.0 <= network.verifier.get_genesis().get_parameters().genesis_time_ms;
+        let has_first_slot = self.times.start.0
+            <= network
+                .verifier
+                .get_genesis()
+                .get_parameters()
+                .genesis_time_ms;
         // A cancelled row needs no statement through its deadline.
         let mut rows = Vec::from_iter(self.rows.iter_mut().filter(|(row, status, _)| {
-            status.is_unpaid() || (*status == PaymentStatus::NotCovered && has_first_slot && row.has_party(member))
+            status.is_unpaid()
+                || (*status == PaymentStatus::NotCovered && has_first_slot && row.has_party(member))
         }));
         if rows.is_empty() {
             return Ok(());
@@ -296,7 +310,10 @@ pub fn verify_statement(
                 PaymentStatus::NotPaidInPeriod
             }
             (None, Some(deadline_ms)) => {
-                let horizon_ms = compute_horizon_ms(deadline_ms.saturating_sub(window_ms), configuration.get_parameters());
+                let horizon_ms = compute_horizon_ms(
+                    deadline_ms.saturating_sub(window_ms),
+                    configuration.get_parameters(),
+                );
                 let id_validity_ms = (row.get_key().get_deadline_ms(0, window_ms))
                     .map_or(u64::MAX, |implied_ms| implied_ms.saturating_sub(window_ms));
                 classify_unpaid_row(

@@ -32,7 +32,9 @@ pub fn convert_age_to_ms(age: u64) -> u64 {
 }
 
 fn get_batch_id(text: &str) -> Option<&'static str> {
-    text.contains(BATCH_HEADER.trim_end()).then_some(BATCH_ID).filter(|_| !text.starts_with("id"))
+    text.contains(BATCH_HEADER.trim_end())
+        .then_some(BATCH_ID)
+        .filter(|_| !text.starts_with("id"))
 }
 
 impl Fixture {
@@ -52,7 +54,9 @@ impl Fixture {
 
     /// Starts a chain on which `text`, unless it is empty, was paid at `age` with that time as its date.
     pub async fn start_with_payments(text: &str, age: u64) -> Self {
-        let fixture = Self::connect_mock(MockNetwork::start_in_past(4, convert_age_to_ms(age.max(100))).await);
+        let fixture = Self::connect_mock(
+            MockNetwork::start_in_past(4, convert_age_to_ms(age.max(100))).await,
+        );
         if !text.is_empty() {
             fixture.pay_text(text, age).await;
         }
@@ -105,25 +109,55 @@ impl Fixture {
 
     pub async fn submit_text(&self, text: &str, age: u64) -> anyhow::Result<Summary> {
         let rows = self.parse_rows(text, age, None);
-        submit_rows(&self.network, &rows, get_batch_id(text), self.create_writer()).await
+        submit_rows(
+            &self.network,
+            &rows,
+            get_batch_id(text),
+            self.create_writer(),
+        )
+        .await
     }
 
-    pub async fn renew_text(&self, text: &str, age: u64, previous_age: u64) -> anyhow::Result<Summary> {
+    pub async fn renew_text(
+        &self,
+        text: &str,
+        age: u64,
+        previous_age: u64,
+    ) -> anyhow::Result<Summary> {
         let rows = self.parse_rows(text, age, Some(previous_age));
-        submit_rows(&self.network, &rows, get_batch_id(text), self.create_writer()).await
+        submit_rows(
+            &self.network,
+            &rows,
+            get_batch_id(text),
+            self.create_writer(),
+        )
+        .await
     }
 
     pub async fn cancel_text(&self, text: &str, age: u64) -> anyhow::Result<Summary> {
         let rows = self.parse_rows(text, age, None);
-        cancel_rows(&self.network, &rows, get_batch_id(text), self.create_writer()).await
+        cancel_rows(
+            &self.network,
+            &rows,
+            get_batch_id(text),
+            self.create_writer(),
+        )
+        .await
     }
 
     pub async fn look_up_text(&self, text: &str, age: u64) -> anyhow::Result<Summary> {
-        look_up_rows(&self.network, &self.parse_rows(text, age, None), self.create_writer()).await
+        look_up_rows(
+            &self.network,
+            &self.parse_rows(text, age, None),
+            self.create_writer(),
+        )
+        .await
     }
 
     pub fn count_sent_transfers(&self) -> usize {
-        (0..4).map(|index| self.mock.count_submissions(index).1).sum()
+        (0..4)
+            .map(|index| self.mock.count_submissions(index).1)
+            .sum()
     }
 
     /// Returns the sorted amounts, in major units, of the transfers that took effect.
@@ -139,7 +173,9 @@ pub async fn list_applied_bodies(mock: &MockNetwork) -> Vec<TransferBody> {
     let mut bodies = Vec::new();
     for slot in 1..=mock.get_finalized_slot().0 {
         let block = mock.wait_for_block(Slot(slot)).await;
-        let applied = block.iter_outcomes().filter(|(_, outcome)| *outcome == Outcome::Applied);
+        let applied = block
+            .iter_outcomes()
+            .filter(|(_, outcome)| *outcome == Outcome::Applied);
         bodies.extend(applied.map(|(transfer, _)| transfer.to_body()));
     }
     bodies
@@ -149,6 +185,10 @@ pub async fn list_applied_bodies(mock: &MockNetwork) -> Vec<TransferBody> {
 #[track_caller]
 pub fn assert_counts(summary: anyhow::Result<Summary>, expected: &[(RowStatus, u64)]) -> Summary {
     let summary = summary.unwrap();
-    assert_eq!(summary.counts, BTreeMap::from_iter(expected.iter().copied()), "{summary}");
+    assert_eq!(
+        summary.counts,
+        BTreeMap::from_iter(expected.iter().copied()),
+        "{summary}"
+    );
     summary
 }

@@ -78,10 +78,16 @@ impl Model {
     }
 
     async fn add_payment(&mut self, debt_number: usize) {
-        let (date_ms, name) = (Self::generate_date_ms().await, format!("P{}", self.payments.len()));
+        let (date_ms, name) = (
+            Self::generate_date_ms().await,
+            format!("P{}", self.payments.len()),
+        );
         let (reference, batch_id) = match self.random.random_range(0..3) {
             0 => (name, None),
-            1 => (uuid::Uuid::from_bytes(make_dated_id(date_ms, &name).unwrap()).to_string(), None),
+            1 => (
+                uuid::Uuid::from_bytes(make_dated_id(date_ms, &name)).to_string(),
+                None,
+            ),
             _ => (String::new(), Some(name)),
         };
         self.payments.push(Payment {
@@ -99,7 +105,9 @@ impl Model {
             "id,creditor_member,amount_minor,currency,creditor_account,remittance\n{},1,{},EUR,P{},D{}\n",
             payment.reference, command.amount_minor, command.payment_index, payment.debt_number
         );
-        let is_renewal = command.operation == Operation::Submit && command.date_index > 0 && command.has_previous_date;
+        let is_renewal = command.operation == Operation::Submit
+            && command.date_index > 0
+            && command.has_previous_date;
         let options = InputOptions {
             date_ms: Some(payment.dates_ms[command.date_index]),
             previous_date_ms: is_renewal.then_some(payment.dates_ms[0]),
@@ -114,7 +122,10 @@ impl Model {
         let mut network = connect_network(&self.mock);
         network.client_config.endpoints.truncate(LISTED_COUNT);
         network.set_timeout(self.timeout);
-        let (rows, batch_id) = (self.parse_rows(command), self.payments[command.payment_index].batch_id.as_deref());
+        let (rows, batch_id) = (
+            self.parse_rows(command),
+            self.payments[command.payment_index].batch_id.as_deref(),
+        );
         let writer = ResultWriter::create(&network, &ResultPaths::default(), 0).unwrap();
         let run = async {
             match command.operation {
@@ -127,7 +138,12 @@ impl Model {
             Ok(summary) => summary.counts.into_keys().next(),
             Err(error) => {
                 let is_refusal = error.is::<InvalidInput>() && batch_id.is_some();
-                assert!(is_refusal || error.is::<OutcomeOpen>() || command.operation == Operation::LookUp, "{error:#}");
+                assert!(
+                    is_refusal
+                        || error.is::<OutcomeOpen>()
+                        || command.operation == Operation::LookUp,
+                    "{error:#}"
+                );
                 None
             }
         }
@@ -135,14 +151,23 @@ impl Model {
 
     fn generate_command(&mut self, payment_index: usize) -> Command {
         use Operation::*;
-        let (random, date_count) = (&mut self.random, self.payments[payment_index].dates_ms.len());
+        let (random, date_count) = (
+            &mut self.random,
+            self.payments[payment_index].dates_ms.len(),
+        );
         Command {
-            operation: *[Submit, Submit, Submit, LookUp, LookUp, Cancel].choose(random).unwrap(),
+            operation: *[Submit, Submit, Submit, LookUp, LookUp, Cancel]
+                .choose(random)
+                .unwrap(),
             payment_index,
             date_index: random.random_range(0..=date_count).min(date_count - 1),
             has_previous_date: random.random_bool(0.8),
             amount_minor: AMOUNTS_MINOR[usize::from(random.random_bool(0.2))],
-            lifetime: Duration::from_millis(if random.random_bool(0.2) { random.random_range(0..80) } else { 60_000 }),
+            lifetime: Duration::from_millis(if random.random_bool(0.2) {
+                random.random_range(0..80)
+            } else {
+                60_000
+            }),
         }
     }
 
@@ -163,7 +188,14 @@ impl Model {
         let honest_index = self.random.random_range(0..LISTED_COUNT);
         for index in 0..LISTED_COUNT {
             let behavior = *behaviors.choose(&mut self.random).unwrap();
-            self.mock.set_behavior(index, if index == honest_index { Behavior::Honest } else { behavior });
+            self.mock.set_behavior(
+                index,
+                if index == honest_index {
+                    Behavior::Honest
+                } else {
+                    behavior
+                },
+            );
         }
     }
 
@@ -177,7 +209,9 @@ impl Model {
                 continue;
             };
             self.answers.push((command, status));
-            if status == RowStatus::Cancelled && !std::mem::replace(&mut self.payments[index].is_replaced, true) {
+            if status == RowStatus::Cancelled
+                && !std::mem::replace(&mut self.payments[index].is_replaced, true)
+            {
                 self.add_payment(self.payments[index].debt_number).await;
             }
         }
@@ -188,7 +222,9 @@ impl Model {
         match self.random.random_range(0..20) {
             0..3 => self.add_payment(self.payments.len()).await,
             3..6 => {
-                self.payments[index].dates_ms.push(Self::generate_date_ms().await);
+                self.payments[index]
+                    .dates_ms
+                    .push(Self::generate_date_ms().await);
                 self.run_commands(index).await;
             }
             6..14 => self.run_commands(index).await,
@@ -204,7 +240,9 @@ impl Model {
     /// Delivers every transfer that a validator received, and cancels each payment on an honest network.
     async fn close_payments(&mut self) {
         self.mock.set_halted(false);
-        let received = Vec::from_iter((0..LISTED_COUNT).flat_map(|index| self.mock.list_submitted_transfers(index)));
+        let received = Vec::from_iter(
+            (0..LISTED_COUNT).flat_map(|index| self.mock.list_submitted_transfers(index)),
+        );
         (0..LISTED_COUNT).for_each(|index| self.mock.set_behavior(index, Behavior::Honest));
         self.mock.finalize_transfers(&received).await;
         self.timeout = Duration::from_secs(60);
@@ -224,7 +262,10 @@ impl Model {
                     self.answers.push((command, status));
                 }
             }
-            assert!(self.answers.len() > answer_count, "payment {payment_index} has no final status");
+            assert!(
+                self.answers.len() > answer_count,
+                "payment {payment_index} has no final status"
+            );
         }
     }
 
@@ -268,8 +309,13 @@ async fn check_seed(seed: u64) -> Vec<RowStatus> {
     }
     for (command, status) in &model.answers {
         let account = format!("P{}", command.payment_index);
-        let paid = bodies_by_debt.values().find(|body| body.creditor_account == account);
-        assert!(model.is_true(*command, *status, paid), "seed {seed}: {command:?} gave {status:?}, and {paid:?} took effect");
+        let paid = bodies_by_debt
+            .values()
+            .find(|body| body.creditor_account == account);
+        assert!(
+            model.is_true(*command, *status, paid),
+            "seed {seed}: {command:?} gave {status:?}, and {paid:?} took effect"
+        );
     }
     statuses
 }
@@ -282,6 +328,13 @@ async fn no_debt_is_paid_twice_and_every_final_status_stays_true() {
     }
     println!("{counts:?}");
     use RowStatus::*;
-    let expected = [Finalized, AlreadyFinalized, Cancelled, PaidBeforeDate, Conflict, Expired { is_final: true }];
+    let expected = [
+        Finalized,
+        AlreadyFinalized,
+        Cancelled,
+        PaidBeforeDate,
+        Conflict,
+        Expired { is_final: true },
+    ];
     assert_eq!(Vec::from_iter(counts.into_keys()), expected);
 }

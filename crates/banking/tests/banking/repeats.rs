@@ -11,8 +11,8 @@ use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{confirm_receipts, verify_receipts};
 use delmora_client::make_dated_id;
 use delmora_client::mock::Behavior;
+use delmora_types::Slot;
 use delmora_types::api::TransferStatus;
-use delmora_types::{Parameters, Slot};
 use uuid::Uuid;
 
 use super::fixture::*;
@@ -22,7 +22,7 @@ const RENT: &str = "id,creditor_member,amount,currency\nRENT,1,5,EUR\n";
 const RENT_AND_FEE: &str = "id,creditor_member,amount,currency\nRENT,1,5,EUR\nFEE,2,7,EUR\n";
 
 fn format_dated_file(fixture: &Fixture, age: u64) -> String {
-    let id = Uuid::from_bytes(make_dated_id(fixture.get_date_ms(age), "RENT").unwrap());
+    let id = Uuid::from_bytes(make_dated_id(fixture.get_date_ms(age), "RENT"));
     format!("{HEADER}{id},1,5,EUR\n")
 }
 
@@ -31,27 +31,55 @@ fn format_dated_file(fixture: &Fixture, age: u64) -> String {
 async fn a_paid_id_is_not_paid_again_under_a_new_date_at_any_age() {
     let fixture = Fixture::start_with_payments(RENT, 51_000).await;
     let text = format!("{HEADER}A,1,1,EUR\nRENT,1,5,EUR\n");
-    let summary = assert_counts(fixture.submit_text(&text, 0).await, &[(Finalized, 1), (PaidBeforeDate, 1)]);
-    assert!(!summary.has_open_rows() && summary.details[0].contains("before its date"), "{summary}");
-    assert_counts(fixture.renew_text(RENT, 0, 20).await, &[(PaidBeforeDate, 1)]);
-    assert_counts(fixture.submit_text(&RENT.replace('5', "6"), 0).await, &[(Conflict, 1)]);
-    assert_counts(fixture.submit_text(RENT, 51_000).await, &[(AlreadyFinalized, 1)]);
-    assert_counts(fixture.renew_text(RENT, 0, 51_000).await, &[(AlreadyFinalized, 1)]);
+    let summary = assert_counts(
+        fixture.submit_text(&text, 0).await,
+        &[(Finalized, 1), (PaidBeforeDate, 1)],
+    );
+    assert!(
+        !summary.has_open_rows() && summary.details[0].contains("before its date"),
+        "{summary}"
+    );
+    assert_counts(
+        fixture.renew_text(RENT, 0, 20).await,
+        &[(PaidBeforeDate, 1)],
+    );
+    assert_counts(
+        fixture.submit_text(&RENT.replace('5', "6"), 0).await,
+        &[(Conflict, 1)],
+    );
+    assert_counts(
+        fixture.submit_text(RENT, 51_000).await,
+        &[(AlreadyFinalized, 1)],
+    );
+    assert_counts(
+        fixture.renew_text(RENT, 0, 51_000).await,
+        &[(AlreadyFinalized, 1)],
+    );
     assert_eq!(fixture.list_paid_amounts().await, [1, 5]);
 }
 
 #[tokio::test]
 async fn the_requests_of_a_file_do_not_depend_on_the_age_of_the_chain() {
     const ROW_COUNT: usize = 500;
-    let text = HEADER.to_owned() + &String::from_iter((0..ROW_COUNT).map(|index| format!("R{index},1,5,EUR\n")));
+    let text = HEADER.to_owned()
+        + &String::from_iter((0..ROW_COUNT).map(|index| format!("R{index},1,5,EUR\n")));
     for age in [100, 51_000] {
         let mut fixture = Fixture::start_with_payments("", age).await;
         fixture.network.client_config.endpoints.truncate(1);
-        assert_counts(fixture.submit_text(&text, 0).await, &[(Finalized, ROW_COUNT as u64)]);
+        assert_counts(
+            fixture.submit_text(&text, 0).await,
+            &[(Finalized, ROW_COUNT as u64)],
+        );
         let looked_up_count = fixture.mock.count_looked_up_keys(0);
         assert!(looked_up_count <= ROW_COUNT, "{looked_up_count}");
-        assert_counts(fixture.submit_text(&text, 0).await, &[(AlreadyFinalized, ROW_COUNT as u64)]);
-        assert_eq!(fixture.mock.count_looked_up_keys(0) - looked_up_count, ROW_COUNT);
+        assert_counts(
+            fixture.submit_text(&text, 0).await,
+            &[(AlreadyFinalized, ROW_COUNT as u64)],
+        );
+        assert_eq!(
+            fixture.mock.count_looked_up_keys(0) - looked_up_count,
+            ROW_COUNT
+        );
         assert_eq!(fixture.count_sent_transfers(), ROW_COUNT);
     }
 }
@@ -59,25 +87,53 @@ async fn the_requests_of_a_file_do_not_depend_on_the_age_of_the_chain() {
 #[tokio::test]
 async fn a_renewal_pays_only_the_unpaid_rows_and_confirms_them_under_the_first_date() {
     let fixture = Fixture::start_with_payments(RENT, 50).await;
-    let summary = assert_counts(fixture.submit_text(RENT_AND_FEE, 50).await, &[(AlreadyFinalized, 1), (OPEN_EXPIRED, 1)]);
+    let summary = assert_counts(
+        fixture.submit_text(RENT_AND_FEE, 50).await,
+        &[(AlreadyFinalized, 1), (OPEN_EXPIRED, 1)],
+    );
     assert!(summary.has_open_rows());
-    for advice in ["--previous-date", "`delmora transfer cancel` before paying in another way"] {
+    for advice in [
+        "--previous-date",
+        "`delmora transfer cancel` before paying in another way",
+    ] {
         assert!(summary.details[0].contains(advice), "{summary}");
     }
-    assert_counts(fixture.renew_text(RENT_AND_FEE, 20, 50).await, &[(AlreadyFinalized, 1), (OPEN_EXPIRED, 1)]);
-    assert_counts(fixture.renew_text(RENT_AND_FEE, 1, 50).await, &[(AlreadyFinalized, 1), (Finalized, 1)]);
-    assert_counts(fixture.renew_text(RENT_AND_FEE, 0, 50).await, &[(AlreadyFinalized, 2)]);
-    assert_counts(fixture.look_up_text(RENT_AND_FEE, 50).await, &[(Finalized, 2)]);
+    assert_counts(
+        fixture.renew_text(RENT_AND_FEE, 20, 50).await,
+        &[(AlreadyFinalized, 1), (OPEN_EXPIRED, 1)],
+    );
+    assert_counts(
+        fixture.renew_text(RENT_AND_FEE, 1, 50).await,
+        &[(AlreadyFinalized, 1), (Finalized, 1)],
+    );
+    assert_counts(
+        fixture.renew_text(RENT_AND_FEE, 0, 50).await,
+        &[(AlreadyFinalized, 2)],
+    );
+    assert_counts(
+        fixture.look_up_text(RENT_AND_FEE, 50).await,
+        &[(Finalized, 2)],
+    );
     assert_eq!(fixture.list_paid_amounts().await, [5, 7]);
 }
 
 /// KB10. An id is one payment, so a receipt never stands for two, whichever command sees it first.
 #[tokio::test]
-async fn an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confirms_no_later_row() {
+async fn an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confirms_no_later_row()
+{
     let fixture = Fixture::start_with_payments(RENT, 30).await;
-    assert_counts(fixture.renew_text(RENT, 30, 60).await, &[(AlreadyFinalized, 1)]);
-    for summary in [fixture.submit_text(RENT, 0).await, fixture.look_up_text(RENT, 0).await] {
-        assert_eq!(assert_counts(summary, &[(PaidBeforeDate, 1)]).count_unfinalized(), 1);
+    assert_counts(
+        fixture.renew_text(RENT, 30, 60).await,
+        &[(AlreadyFinalized, 1)],
+    );
+    for summary in [
+        fixture.submit_text(RENT, 0).await,
+        fixture.look_up_text(RENT, 0).await,
+    ] {
+        assert_eq!(
+            assert_counts(summary, &[(PaidBeforeDate, 1)]).count_unfinalized(),
+            1
+        );
     }
     assert_eq!(fixture.list_paid_amounts().await, [5]);
 }
@@ -94,7 +150,9 @@ async fn an_expired_row_stays_open_until_it_is_renewed_or_cancelled() {
 
     fixture.network = connect_network(&fixture.mock);
     fixture.network.client_config.endpoints.truncate(3);
-    assert!(assert_counts(fixture.look_up_text(RENT, 50).await, &[(OPEN_EXPIRED, 1)]).has_open_rows());
+    assert!(
+        assert_counts(fixture.look_up_text(RENT, 50).await, &[(OPEN_EXPIRED, 1)]).has_open_rows()
+    );
     assert!(!assert_counts(fixture.cancel_text(RENT, 50).await, &[(Cancelled, 1)]).has_open_rows());
     fixture.mock.finalize_transfers(&[renewal]).await;
     assert_counts(fixture.renew_text(RENT, 0, 50).await, &[(Cancelled, 1)]);
@@ -108,39 +166,93 @@ async fn a_cancellation_reports_the_paid_rows_and_saves_receipts_that_verify() {
     let path = directory.path().join("receipts.jsonl");
     fixture.paths.receipts = Some(path.clone());
     for _ in 0..2 {
-        let summary = assert_counts(fixture.cancel_text(RENT_AND_FEE, 5).await, &[(Finalized, 1), (Cancelled, 1)]);
-        assert_eq!((summary.count_uncancelled(), summary.has_open_rows()), (1, false));
-        assert!(summary.details.len() == 1 && summary.details[0].contains("RENT"), "{summary}");
+        let summary = assert_counts(
+            fixture.cancel_text(RENT_AND_FEE, 5).await,
+            &[(Finalized, 1), (Cancelled, 1)],
+        );
+        assert_eq!(
+            (summary.count_uncancelled(), summary.has_open_rows()),
+            (1, false)
+        );
+        assert!(
+            summary.details.len() == 1 && summary.details[0].contains("RENT"),
+            "{summary}"
+        );
     }
-    assert_counts(fixture.submit_text(RENT_AND_FEE, 5).await, &[(AlreadyFinalized, 1), (Cancelled, 1)]);
+    assert_counts(
+        fixture.submit_text(RENT_AND_FEE, 5).await,
+        &[(AlreadyFinalized, 1), (Cancelled, 1)],
+    );
     let (network, query) = (&fixture.network, fixture.build_query(RENT, 0, 5));
     for summary in [
         cancel_id(network, &query, fixture.create_writer()).await,
         look_up_id(network, &query, fixture.create_writer()).await,
     ] {
-        assert!(assert_counts(summary, &[(Finalized, 1)]).details[0].contains("EUR 5.00 to member 1"));
+        assert!(
+            assert_counts(summary, &[(Finalized, 1)]).details[0].contains("EUR 5.00 to member 1")
+        );
     }
 
     let mut listing = Vec::new();
-    let report = verify_receipts(&create_verifier(&fixture.mock.keys.genesis), &path, Some(&mut listing)).unwrap();
-    assert_eq!((report.transfer_count, report.marker_count, report.repeat_count), (1, 1, 0));
-    assert_eq!((report.totals.to_string(), listing.split(|byte| *byte == b'\n').count()), ("EUR 5.00".into(), 3));
-    assert_eq!(confirm_receipts(network, &path, None).await.unwrap(), report);
-    let rows = read_lookup_rows(&path, &network.get_configuration(), &get_default_options()).unwrap();
-    assert_counts(look_up_rows(network, &rows, fixture.create_writer()).await, &[(Finalized, 1), (Cancelled, 1)]);
+    let report = verify_receipts(
+        &create_verifier(&fixture.mock.keys.genesis),
+        &path,
+        Some(&mut listing),
+    )
+    .unwrap();
+    assert_eq!(
+        (
+            report.transfer_count,
+            report.marker_count,
+            report.repeat_count
+        ),
+        (1, 1, 0)
+    );
+    assert_eq!(
+        (
+            report.totals.to_string(),
+            listing.split(|byte| *byte == b'\n').count()
+        ),
+        ("EUR 5.00".into(), 3)
+    );
+    assert_eq!(
+        confirm_receipts(network, &path, None).await.unwrap(),
+        report
+    );
+    let rows =
+        read_lookup_rows(&path, &network.get_configuration(), &get_default_options()).unwrap();
+    assert_counts(
+        look_up_rows(network, &rows, fixture.create_writer()).await,
+        &[(Finalized, 1), (Cancelled, 1)],
+    );
 }
 
 #[tokio::test]
 async fn markers_are_in_no_total() {
     let fixture = Fixture::start().await;
     assert_counts(fixture.cancel_text(RENT, 0).await, &[(Cancelled, 1)]);
-    assert_counts(fixture.submit_text(&format!("{BATCH_HEADER}1,7,EUR\n"), 0).await, &[(Finalized, 1)]);
+    assert_counts(
+        fixture
+            .submit_text(&format!("{BATCH_HEADER}1,7,EUR\n"), 0)
+            .await,
+        &[(Finalized, 1)],
+    );
     for result in [
-        reconcile_range(&fixture.network, Range::default(), None).await.unwrap(),
-        reconcile_member(&fixture.network, MemberId(0), Range::default(), None).await.unwrap(),
+        reconcile_range(&fixture.network, Range::default(), None)
+            .await
+            .unwrap(),
+        reconcile_member(&fixture.network, MemberId(0), Range::default(), None)
+            .await
+            .unwrap(),
     ] {
-        assert_eq!((result.coverage.applied_count, result.coverage.skipped_count), (1, 0));
-        assert_eq!(result.positions.describe_gross_totals(), ["gross EUR 7.00 in 1 transfers"]);
+        assert_eq!(
+            (result.coverage.applied_count, result.coverage.skipped_count),
+            (1, 0)
+        );
+        assert_eq!(
+            result.positions.describe_gross_totals(),
+            ["gross EUR 7.00 in 1 transfers"]
+        );
     }
 }
 
@@ -148,11 +260,18 @@ async fn markers_are_in_no_total() {
 async fn an_ended_dated_id_is_final_and_its_renewal_is_paid_once_under_the_derived_id() {
     let fixture = Fixture::start().await;
     let text = format_dated_file(&fixture, 50);
-    for summary in [fixture.submit_text(&text, 50).await, fixture.submit_text(&text, 0).await, fixture.look_up_text(&text, 50).await] {
+    for summary in [
+        fixture.submit_text(&text, 50).await,
+        fixture.submit_text(&text, 0).await,
+        fixture.look_up_text(&text, 50).await,
+    ] {
         assert!(!assert_counts(summary, &[(Expired { is_final: true }, 1)]).has_open_rows());
     }
     assert_counts(fixture.renew_text(&text, 1, 50).await, &[(Finalized, 1)]);
-    assert_counts(fixture.renew_text(&text, 0, 50).await, &[(AlreadyFinalized, 1)]);
+    assert_counts(
+        fixture.renew_text(&text, 0, 50).await,
+        &[(AlreadyFinalized, 1)],
+    );
     let summary = assert_counts(fixture.look_up_text(&text, 50).await, &[(Finalized, 1)]);
     assert!(summary.details[0].contains("by its renewal"), "{summary}");
     assert_counts(fixture.cancel_text(&text, 50).await, &[(Finalized, 1)]);
@@ -168,13 +287,19 @@ async fn a_comparison_matches_a_renewal_but_no_payment_before_the_date() {
     let fixture = Fixture::start_with_payments(RENT, 60).await;
     let text = format_dated_file(&fixture, 50) + "FEE,2,7,EUR\n";
     assert_counts(fixture.renew_text(&text, 0, 50).await, &[(Finalized, 2)]);
-    let (file, mut output) = (fixture.parse_file(&(text + "RENT,1,5,EUR\n"), 50, None), Vec::new());
-    let comparison = Comparison::new(&fixture.network, &file, MemberId(0), false, &mut output).unwrap();
+    let (file, mut output) = (
+        fixture.parse_file(&(text + "RENT,1,5,EUR\n"), 50, None),
+        Vec::new(),
+    );
+    let comparison =
+        Comparison::new(&fixture.network, &file, MemberId(0), false, &mut output).unwrap();
     let range = Range {
         from_slot: Some(Slot(1)),
         ..Range::default()
     };
-    let result = reconcile_member(&fixture.network, MemberId(0), range, Some(comparison)).await.unwrap();
+    let result = reconcile_member(&fixture.network, MemberId(0), range, Some(comparison))
+        .await
+        .unwrap();
     let expected = ComparisonCounts {
         matched: 2,
         missing: 1,
@@ -186,15 +311,18 @@ async fn a_comparison_matches_a_renewal_but_no_payment_before_the_date() {
 
 #[tokio::test]
 async fn a_row_beyond_the_quota_is_open_and_can_be_cancelled() {
-    let parameters = Parameters {
-        permanent_id_quota: Some(8),
-        ..Parameters::new(delmora_types::clock::get_unix_time_ms())
-    };
-    let fixture = Fixture::connect_mock(MockNetwork::start_with_parameters(4, parameters, 0).await);
-    let text = HEADER.to_owned() + &String::from_iter((0..7).map(|index| format!("R{index},1,5,EUR\n")));
+    let fixture = Fixture::start().await;
+    fixture.mock.set_id_quota(MemberId(0), 8).await;
+    let text =
+        HEADER.to_owned() + &String::from_iter((0..7).map(|index| format!("R{index},1,5,EUR\n")));
     assert_counts(fixture.submit_text(&text, 0).await, &[(Finalized, 7)]);
     assert!(assert_counts(fixture.submit_text(RENT, 0).await, &[(OverQuota, 1)]).has_open_rows());
-    assert_counts(fixture.submit_text(&format_dated_file(&fixture, 0), 0).await, &[(Finalized, 1)]);
+    assert_counts(
+        fixture
+            .submit_text(&format_dated_file(&fixture, 0), 0)
+            .await,
+        &[(Finalized, 1)],
+    );
     assert_counts(fixture.cancel_text(RENT, 0).await, &[(Cancelled, 1)]);
 }
 
@@ -212,7 +340,10 @@ async fn a_status_without_a_proof_is_open() {
     ] {
         (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
         for text in [RENT, &format_dated_file(&fixture, 50)] {
-            let results = [fixture.submit_text(text, 50).await, fixture.look_up_text(text, 50).await];
+            let results = [
+                fixture.submit_text(text, 50).await,
+                fixture.look_up_text(text, 50).await,
+            ];
             for summary in results.into_iter().flatten() {
                 assert!(summary.has_open_rows(), "{behavior:?}: {summary}");
             }
@@ -228,8 +359,16 @@ async fn a_row_is_not_sent_before_its_date() {
         date_ms: None,
         ..get_default_options()
     };
-    let rows = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options).unwrap().rows;
-    let summary = submit_rows(&fixture.network, &rows, Some("future"), fixture.create_writer()).await;
+    let rows = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options)
+        .unwrap()
+        .rows;
+    let summary = submit_rows(
+        &fixture.network,
+        &rows,
+        Some("future"),
+        fixture.create_writer(),
+    )
+    .await;
     assert!(assert_counts(summary, &[(NotSent, 1)]).has_open_rows());
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
@@ -238,7 +377,12 @@ async fn a_row_is_not_sent_before_its_date() {
 async fn previous_date_renews_the_output_of_a_dry_run() {
     let (fixture, mut output) = (Fixture::start().await, Vec::new());
     write_rows(&fixture.parse_rows(RENT, 50, None), &mut output).unwrap();
-    assert_counts(fixture.renew_text(str::from_utf8(&output).unwrap(), 0, 50).await, &[(Finalized, 1)]);
+    assert_counts(
+        fixture
+            .renew_text(str::from_utf8(&output).unwrap(), 0, 50)
+            .await,
+        &[(Finalized, 1)],
+    );
     assert_counts(fixture.look_up_text(RENT, 50).await, &[(Finalized, 1)]);
 }
 
@@ -264,7 +408,11 @@ fn a_date_option_that_contradicts_a_date_column_is_an_error() {
     );
     for (date, previous_date, expected) in [
         ("2027-01-11", None, "but --date is"),
-        ("2027-01-11", Some("2027-01-07"), "no row has --date or --previous-date"),
+        (
+            "2027-01-11",
+            Some("2027-01-07"),
+            "no row has --date or --previous-date",
+        ),
         ("2027-01-06", Some("2027-01-06"), "needs a later --date"),
     ] {
         let error = parse_date(date, previous_date).unwrap_err().to_string();
@@ -310,14 +458,18 @@ fn a_row_count_and_a_control_sum_reveal_a_truncated_file() {
 
 #[test]
 fn previous_date_leaves_the_rows_of_other_dates_unchanged() {
-    let [old_ms, other_ms, new_ms] = ["2027-01-06", "2027-01-07", "2027-01-11"].map(|text| Some(text.parse::<TimeMs>().unwrap().0));
+    let [old_ms, other_ms, new_ms] = ["2027-01-06", "2027-01-07", "2027-01-11"]
+        .map(|text| Some(text.parse::<TimeMs>().unwrap().0));
     let options = InputOptions {
         date_ms: new_ms,
         previous_date_ms: old_ms,
         ..get_default_options()
     };
-    let text = b"id,date,creditor_member,amount,currency\nA,2027-01-06,1,5,EUR\nB,2027-01-07,1,5,EUR";
-    let rows = TransferFile::parse(text, &crate::files::GENESIS, &options).unwrap().rows;
+    let text =
+        b"id,date,creditor_member,amount,currency\nA,2027-01-06,1,5,EUR\nB,2027-01-07,1,5,EUR";
+    let rows = TransferFile::parse(text, &crate::files::GENESIS, &options)
+        .unwrap()
+        .rows;
     let dates_ms = Vec::from_iter(rows.iter().map(|row| (row.date_ms, row.previous_date_ms)));
     assert_eq!(dates_ms, [(new_ms, old_ms), (other_ms, None)]);
 }

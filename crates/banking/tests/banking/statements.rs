@@ -13,6 +13,7 @@ use delmora_banking::verify::{StatementReport, confirm_saved_slots, verify_state
 use delmora_client::mock::Behavior;
 use delmora_types::{Signature, Slot};
 
+use super::fixture::Fixture;
 use super::settlement::{HEADER, finalize_rows};
 use super::*;
 
@@ -358,7 +359,42 @@ async fn an_earlier_date_and_statement_do_not_prove_a_paid_row_unpaid() {
         report.extend_to_current_slot(&network).await.unwrap();
         assert_eq!(
             list_statuses(&report),
-            [(Paid, Some(paid_slot)), (NotPaid, None)]
+            [(Paid, Some(paid_slot)), (NotPaidYet, None)]
+        );
+    }
+}
+
+#[tokio::test]
+async fn only_a_cancelled_row_is_unpaid_for_ever_and_a_renewal_pays_its_row() {
+    let fixture = Fixture::start().await;
+    let dated_id = delmora_client::make_dated_id(fixture.get_date_ms(50), "A");
+    let lines = [
+        &uuid::Uuid::from_bytes(dated_id).to_string(),
+        "CANCELLED",
+        "OPEN",
+    ]
+    .map(|reference| format!("{reference},1,5,EUR\n"));
+    let format_file = |lines: &[String]| fixture::HEADER.to_owned() + &lines.concat();
+    let (network, mock) = (&fixture.network, &fixture.mock);
+    let statement = export_text(network, Range::default(), ExportFormat::JsonLines).await;
+    fixture
+        .renew_text(&format_file(&lines[..1]), 0, 50)
+        .await
+        .unwrap();
+    fixture
+        .cancel_text(&format_file(&lines[1..2]), 50)
+        .await
+        .unwrap();
+    for (age, expected) in [
+        (50, [Paid, NotPaid, NotPaidYet]),
+        (0, [Paid, NotPaid, NotCovered]),
+    ] {
+        let rows = fixture.parse_rows(&format_file(&lines), age, None);
+        let mut report = verify_text(mock, &statement, &rows).unwrap();
+        report.extend_to_current_slot(network).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(report.rows.iter().map(|row| row.1)),
+            expected
         );
     }
 }

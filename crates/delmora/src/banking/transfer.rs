@@ -110,7 +110,9 @@ struct CommonArguments {
 pub fn run_command(command: Command) -> Result<()> {
     let receipts_path = match &command {
         Command::Submit(arguments) => arguments.common.receipts.clone(),
-        Command::Status(arguments) | Command::Cancel(arguments) => arguments.common.receipts.clone(),
+        Command::Status(arguments) | Command::Cancel(arguments) => {
+            arguments.common.receipts.clone()
+        }
         Command::Migrate(_) => None,
     };
     let is_cancellation = matches!(command, Command::Cancel(_));
@@ -191,14 +193,15 @@ async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Netwo
     } = submission;
     let summary = submit::submit_rows(&network, &rows, batch_id.as_deref(), writer).await?;
     if has_file && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
-        print_diagnostic!(
-            "already_finalized rows were not paid again"
-        );
+        print_diagnostic!("already_finalized rows were not paid again");
     }
     let has_past_expiry = |row: &&Row| {
-        row.previous_date_ms.is_some() && Some(row.unsigned.as_ref().get_expires_at_ms()) < row.date_ms
+        row.previous_date_ms.is_some()
+            && Some(row.unsigned.as_ref().get_expires_at_ms()) < row.date_ms
     };
-    if summary.counts.contains_key(&RowStatus::Expired { is_final: false })
+    if summary
+        .counts
+        .contains_key(&RowStatus::Expired { is_final: false })
         && let Some(row) = rows.iter().find(has_past_expiry)
     {
         print_diagnostic!(
@@ -283,23 +286,40 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
 
 /// What `status` looks up, or `cancel` cancels.
 enum Query {
-    Rows { rows: Vec<Row>, batch_id: Option<String> },
+    Rows {
+        rows: Vec<Row>,
+        batch_id: Option<String>,
+    },
     Id(IdQuery),
 }
 
-async fn run_query(arguments: StatusArguments, is_cancellation: bool) -> Result<(Summary, Network)> {
-    let (network, query, writer) = spawn_blocking(move || prepare_query(arguments, is_cancellation)).await??;
+async fn run_query(
+    arguments: StatusArguments,
+    is_cancellation: bool,
+) -> Result<(Summary, Network)> {
+    let (network, query, writer) =
+        spawn_blocking(move || prepare_query(arguments, is_cancellation)).await??;
     let summary = match (query, is_cancellation) {
         (Query::Rows { rows, .. }, false) => status::look_up_rows(&network, &rows, writer).await,
-        (Query::Rows { rows, batch_id }, true) => submit::cancel_rows(&network, &rows, batch_id.as_deref(), writer).await,
+        (Query::Rows { rows, batch_id }, true) => {
+            submit::cancel_rows(&network, &rows, batch_id.as_deref(), writer).await
+        }
         (Query::Id(query), false) => status::look_up_id(&network, &query, writer).await,
         (Query::Id(query), true) => submit::cancel_id(&network, &query, writer).await,
     };
     Ok((summary?, network))
 }
 
-fn prepare_query(arguments: StatusArguments, is_cancellation: bool) -> Result<(Network, Query, ResultWriter)> {
-    let StatusArguments { file: path, id, expires_at_ms, common } = arguments;
+fn prepare_query(
+    arguments: StatusArguments,
+    is_cancellation: bool,
+) -> Result<(Network, Query, ResultWriter)> {
+    let StatusArguments {
+        file: path,
+        id,
+        expires_at_ms,
+        common,
+    } = arguments;
     let network = common.network.load_current_network()?;
     let configuration = network.get_configuration();
     // The cancellation of an altered reference would leave its original payable.
@@ -329,7 +349,13 @@ fn prepare_query(arguments: StatusArguments, is_cancellation: bool) -> Result<(N
         id: parse_id(reference, options.ignores_leading_zeros)
             .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
     };
-    let apply_date = |date_ms| compute_expiry_ms(date_ms, expires_at_ms.unwrap_or(0), configuration.get_parameters());
+    let apply_date = |date_ms| {
+        compute_expiry_ms(
+            date_ms,
+            expires_at_ms.unwrap_or(0),
+            configuration.get_parameters(),
+        )
+    };
     let expires_at_ms = options.date_ms.map(apply_date).or(expires_at_ms);
     let query = Query::Id(IdQuery {
         reference: reference.into(),
@@ -347,7 +373,10 @@ fn resolve_member(network: &Network, member: Option<MemberId>) -> Result<MemberI
     ))?;
     if network.get_configuration().find_member(member).is_none() {
         let error = UnknownMemberError(format!("--member: member {member} does not exist"));
-        return Err(mark_unknown_member(network, InvalidInput::mark_error(error.into())));
+        return Err(mark_unknown_member(
+            network,
+            InvalidInput::mark_error(error.into()),
+        ));
     }
     Ok(member)
 }
@@ -355,7 +384,10 @@ fn resolve_member(network: &Network, member: Option<MemberId>) -> Result<MemberI
 async fn run_migrate(arguments: MigrateArguments) -> Result<()> {
     let load_network = move || {
         let network = arguments.network.load_current_network()?;
-        anyhow::Ok((resolve_member(&network, arguments.member.map(MemberId))?, network))
+        anyhow::Ok((
+            resolve_member(&network, arguments.member.map(MemberId))?,
+            network,
+        ))
     };
     let (member, network) = spawn_blocking(load_network).await??;
     submit::migrate_member(&network, member).await?;

@@ -346,9 +346,15 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
     .with_context(|| path.display().to_string())?;
     output.map(OutputFile::commit).transpose()?;
     report.details.iter().for_each(|line| print_line!("{line}"));
-    let unlisted_count = report.transfer_count - report.details.len() as u64;
+    let unlisted_count = report.transfer_count + report.marker_count - report.details.len() as u64;
     if unlisted_count > 0 {
-        print_line!("and {unlisted_count} more; --output FILE lists all");
+        print_line!("and {unlisted_count} more; --output FILE lists all payments");
+    }
+    if report.marker_count > 0 {
+        print_line!(
+            "cancellations and other markers, not counted: {}",
+            report.marker_count
+        );
     }
     if report.repeat_count > 0 {
         print_line!("repeated lines, not counted: {}", report.repeat_count);

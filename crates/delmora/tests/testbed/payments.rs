@@ -1,7 +1,8 @@
 //! The banking commands on a devnet whose deduplication window passes during the test.
 
 use std::fs;
-use std::process::Command;
+use std::io::Write;
+use std::process::{Command, Stdio};
 
 use jiff::{SignedDuration, Timestamp};
 use nix::sys::signal::Signal;
@@ -96,14 +97,14 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     for command in ["submit", "status"] {
         assert_output(
             &format!("transfer {command} extended.csv --date {date}"),
-            1,
+            3,
             "finalized: 2\nexpired: 1",
         );
     }
     assert_output(
         &format!("transfer submit paid.csv --date {}", Timestamp::now()),
-        3,
-        "indeterminate: 2",
+        1,
+        "paid_before_date: 2",
     );
     assert_output(
         &format!("reconcile --compare paid.csv --date {date}"),
@@ -130,41 +131,59 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     )
     .unwrap();
     let verify = format!("verify statement.jsonl --member 0 --date {date} --unpaid");
-    assert_output(&format!("{verify} unpaid.csv"), 0, ",not_paid,,C");
+    assert_output(&format!("{verify} unpaid.csv"), 1, ",not_paid_yet,,C");
+    fs::write(
+        directory.join("cancelled.csv"),
+        "id,creditor_member,amount,currency\nD,1,9,EUR",
+    )
+    .unwrap();
+    let cancel = format!("transfer cancel --date {date} --receipts cancelled.jsonl");
+    assert_output(&format!("{cancel} cancelled.csv"), 0, ": cancelled in slot");
+    assert_output(&format!("{cancel} --id D"), 0, ": cancelled in slot");
+    assert_output(
+        "verify --receipts cancelled.jsonl",
+        0,
+        "markers, not counted: 1",
+    );
+    assert_output(&format!("{cancel} paid.csv"), 1, "finalized: 2");
+    assert_output(&format!("{cancel} --id D\u{200b}"), 1, "Look up both ids");
+    assert_output(
+        &format!("transfer submit cancelled.csv --date {end}"),
+        1,
+        ": cancelled in slot",
+    );
+    assert_output(&format!("{verify} cancelled.csv"), 0, ",not_paid,,D");
+    assert_output("transfer migrate", 0, "member 0 is migrated");
     let offline = format!("{verify} unpaid.csv --genesis devnet/genesis.json");
     assert_output(&offline, 1, ",not_paid_in_period,,C");
     assert_output(
         &format!("{verify} extended.csv"),
         1,
-        "2 of 3 rows are not proved unpaid",
+        "3 of 3 rows are not proved unpaid",
     );
 
     // These payments come last, because they change the totals above.
     let end = Timestamp::now();
     let renewal = format!("transfer submit extended.csv --date {end} --previous-date {date}");
-    assert_output(
-        &format!("transfer submit extended.csv --date {end}"),
-        3,
-        "indeterminate: 2\nnot_sent: 1",
-    );
     assert_output(&renewal, 0, "finalized: 1\nalready_finalized: 2");
     assert_output(&renewal, 0, "already_finalized: 3");
     assert_output(
         &format!("{single} --date {date}"),
-        1,
-        "it was not paid from",
+        3,
+        "or run `delmora transfer cancel` before paying in another way",
     );
     assert_output(
         &format!("{single} --date {end} --previous-date {date}"),
         0,
         ": finalized in slot",
     );
-    assert_output(
-        &format!("{single} --date {end}"),
-        3,
-        "this machine renewed its id",
-    );
-    assert_output(&format!("{single} --date {date}"), 0, "horizon");
+    for date in [date, end] {
+        assert_output(
+            &format!("{single} --date {date}"),
+            0,
+            ": already_finalized in slot",
+        );
+    }
     assert_output("reconcile", 0, "CHF 5.00 in 1 transfers");
 
     let single = "transfer submit --to 2 --amount 5 --currency USD --id";
@@ -175,13 +194,36 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     let expiry_ms = date.as_millisecond() + 1;
     assert_output(
         &format!("{renewal} --expires-at-ms {expiry_ms}"),
-        1,
+        3,
         "empty that value",
     );
     assert_output(&renewal, 0, ": finalized in slot");
     let reuse = format!("{single} A --reuse-ids --date {}", Timestamp::now());
-    assert_output(&reuse, 0, ": finalized in slot");
-    compare_statement("matched: 6,");
+    assert_output(&reuse, 2, "unexpected argument '--reuse-ids'");
+    assert_output(&reuse.replace("--reuse-ids", ""), 1, ": conflict in slot");
+    compare_statement("matched: 5,");
+
+    // Each input may be a pipe.
+    for (arguments, name) in [
+        (format!("transfer submit --date {date}"), "paid.csv"),
+        (format!("transfer status --date {date}"), "paid.csv"),
+        (format!("transfer cancel --date {date}"), "cancelled.csv"),
+        ("transfer status".into(), "receipts.jsonl"),
+        ("reconcile --incoming --compare".into(), "statement.csv"),
+        (verify, "cancelled.csv"),
+    ] {
+        let expected = run_successfully(directory, &format!("{arguments} {name}"));
+        let mut command = build_command(directory, &format!("{arguments} /dev/stdin"));
+        let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
+        let bytes = fs::read(directory.join(name)).unwrap();
+        child.stdin.take().unwrap().write_all(&bytes).unwrap();
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success(), "{arguments}");
+        // The last column of `--unpaid` is the current time.
+        let [actual, expected] = [str::from_utf8(&output.stdout).unwrap(), &expected]
+            .map(|text| text.rsplit_once(',').map_or(text, |(head, _)| head));
+        assert_eq!(actual, expected, "{arguments}");
+    }
     assert!(devnet.stop_with(Signal::SIGTERM));
 }
 

@@ -97,4 +97,3 @@ impl SingleTransfer {
         TransferFile::from_fields(&fields, configuration, options)
     }
 }
-
