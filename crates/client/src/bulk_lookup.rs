@@ -1,50 +1,38 @@
-//! Lookups of many keys (`journal/bulk-lookup.md`).
+//! Lookups of many keys.
 //!
 //! A validator reads a whole block to build a receipt, so keys are requested in slot order.
 
 use std::sync::Arc;
 
-use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
-use delmora_types::{Slot, Transfer};
+use delmora_types::Slot;
+use delmora_types::api::MAX_KEYS_PER_LOOKUP;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::id_state::IdState;
 use crate::lookup::parts::Parts;
-use crate::lookup::{MergedLookup, look_up_keys, request_results};
-use crate::payment::convert_lookup;
+use crate::lookup::{look_up_keys, request_results};
 use crate::pool::Pool;
-use crate::{Error, Finality, Lookup, LookupKey};
+use crate::{Error, LookupKey};
 
-pub(crate) const OPEN_REQUEST_COUNT: usize = 4;
+const OPEN_REQUEST_COUNT: usize = 4;
 /// One key in this many is asked for first. If none of them is finalized, too few are to justify a request for
 /// each slot. That selects only the order of requests.
 const SAMPLE_INTERVAL: usize = 250;
 
-/// Implements [`crate::Client::find_finalized_transfers`].
-pub(crate) async fn find_finalized_transfers<E: From<Error>>(
+/// Calls `visit` for most keys that a body has used, and for few others. It is far cheaper than
+/// [`visit_lookups`] if few are used.
+pub(crate) async fn visit_used_keys<E: From<Error>>(
     pool: &Arc<Pool>,
-    keys: &[impl Into<LookupKey> + Copy + Sync],
-    mut visit: impl FnMut(usize, Transfer, Finality) -> Result<(), E>,
-) -> Result<Vec<usize>, E> {
-    let mut is_found = vec![false; keys.len()];
+    keys: &[LookupKey],
+    visit: impl FnMut(usize, IdState) -> Result<(), E>,
+) -> Result<(), E> {
     let hinted_indices = list_hinted_indices(pool, keys).await?;
-    look_up_indices(pool, keys, &hinted_indices, |index, merged| {
-        let lookup = convert_lookup(keys[index].into(), merged, &pool.verifier.get_parameters());
-        let Lookup::Finalized { transfer, finality } = lookup else {
-            return Ok(());
-        };
-        is_found[index] = true;
-        visit(index, transfer, *finality)
-    })
-    .await?;
-    Ok((0..keys.len()).filter(|&index| !is_found[index]).collect())
+    look_up_indices(pool, keys, &hinted_indices, visit).await
 }
 
 /// Returns the indices of most keys that took effect, in the order of their slots.
-async fn list_hinted_indices(
-    pool: &Arc<Pool>,
-    keys: &[impl Into<LookupKey> + Copy + Sync],
-) -> Result<Vec<usize>, Error> {
+async fn list_hinted_indices(pool: &Arc<Pool>, keys: &[LookupKey]) -> Result<Vec<usize>, Error> {
     if keys.len() > MAX_KEYS_PER_LOOKUP {
         let sample: Vec<_> = (0..keys.len()).step_by(SAMPLE_INTERVAL).collect();
         let hints = get_slot_hints(pool, keys, &sample).await?;
@@ -63,8 +51,8 @@ async fn list_hinted_indices(
 /// Calls `visit` once for each index of `keys`, in any order.
 pub(crate) async fn visit_lookups<E: From<Error>>(
     pool: &Arc<Pool>,
-    keys: &[impl Into<LookupKey> + Copy + Sync],
-    visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
+    keys: &[LookupKey],
+    visit: impl FnMut(usize, IdState) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut indices = match keys.len() > MAX_KEYS_PER_LOOKUP {
         true => list_hinted_indices(pool, keys).await?,
@@ -79,9 +67,9 @@ pub(crate) async fn visit_lookups<E: From<Error>>(
 /// Looks up the keys at `indices`, in that order.
 async fn look_up_indices<E: From<Error>>(
     pool: &Arc<Pool>,
-    keys: &[impl Into<LookupKey> + Copy + Sync],
+    keys: &[LookupKey],
     indices: &[usize],
-    mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
+    mut visit: impl FnMut(usize, IdState) -> Result<(), E>,
 ) -> Result<(), E> {
     let context = Arc::default();
     let mut responses = request_in_chunks(pool, keys, indices, move |pool, keys| {
@@ -104,12 +92,12 @@ fn request_in_chunks<
     F: Future<Output = Result<T, Error>> + Send + 'static,
 >(
     pool: &'a Arc<Pool>,
-    keys: &'a [impl Into<LookupKey> + Copy + Sync],
+    keys: &'a [LookupKey],
     indices: &'a [usize],
     request: impl Fn(Arc<Pool>, Vec<LookupKey>) -> F + Send + 'a,
 ) -> BoxStream<'a, Result<T, Error>> {
     let start_request = move |chunk: &[usize]| {
-        let keys = chunk.iter().map(|&index| keys[index].into()).collect();
+        let keys = chunk.iter().map(|&index| keys[index]).collect();
         tokio::spawn(request(pool.clone(), keys))
     };
     stream::iter(indices.chunks(MAX_KEYS_PER_LOOKUP).map(start_request))
@@ -121,7 +109,7 @@ fn request_in_chunks<
 /// Returns the slot that one validator states for each key at `indices`, unverified.
 async fn get_slot_hints(
     pool: &Arc<Pool>,
-    keys: &[impl Into<LookupKey> + Copy + Sync],
+    keys: &[LookupKey],
     indices: &[usize],
 ) -> Result<Vec<Option<Slot>>, Error> {
     let request_hints = async |pool: Arc<Pool>, keys: Vec<LookupKey>| {

@@ -1,8 +1,11 @@
-//! The definite answers to a submission.
+//! The answers to submissions and lookups.
 
+use delmora_types::api::Verdict;
 use delmora_types::{Hash, Receipt, Slot, Transfer, ValidatorIndex};
 
-/// Verified proof that a transfer took effect.
+use crate::Error;
+
+/// Verified proof that a body used its id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finality {
     /// The slot of the block.
@@ -29,17 +32,235 @@ impl Finality {
     }
 }
 
-/// The permanent outcome of a submission. Up to f Byzantine validators cannot falsify it.
+/// The proved outcome of a submission. Up to f Byzantine validators cannot falsify it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
-    /// The transfer took effect, or its content did with an `expires_at_ms` of 0. These bytes never do so again.
+    /// The payment took effect: by this transfer, or by `applied_transfer`, an attempt with another deadline.
     Finalized(Finality),
-    /// A receipt proves that the id took effect with equal content under another deadline, that of
-    /// `applied_transfer`. This transfer never does: it is unpaid, unless it renews that one.
+    /// Equal content took effect under another deadline, that of `applied_transfer`, before the date that
+    /// this transfer's deadline implies. This transfer never does: it is unpaid, unless it renews that one.
     Duplicate(Finality),
-    /// A receipt proves that the id took effect with other content, that of `applied_transfer`. This
-    /// transfer never does.
+    /// The id took effect with other content, that of `applied_transfer`. This transfer never does.
     Conflict(Finality),
-    /// The signatures of f+1 validators prove that its deadline passed before it took effect.
-    Expired,
+    /// The cancel marker in `applied_transfer` used the id. No attempt of this payment takes effect.
+    Cancelled(Finality),
+    /// A quorum attests that its deadline passed before it took effect.
+    Expired {
+        /// Whether the id is dated and its range has ended. Otherwise the payment is open, because another
+        /// attempt can take effect: renew it, or cancel it before paying in another way.
+        is_final: bool,
+    },
+}
+
+/// The state of one transfer key. `Indeterminate`, `Pending` and `Unknown` have no proof.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// `transfer` took effect with this key. Compare it with the expected content.
+    Finalized {
+        /// The finalized content.
+        transfer: Transfer,
+        /// The verified proof.
+        finality: Box<Finality>,
+    },
+    /// A transfer with this key and `expires_at_ms` never took effect and never will.
+    Expired {
+        /// As in [`Resolution::Expired`].
+        is_final: bool,
+    },
+    /// The id took effect before the date that `expires_at_ms` implies, or a marker other than a
+    /// cancellation used it. A body with this `expires_at_ms` never takes effect.
+    OtherUse {
+        /// The content that took effect.
+        transfer: Transfer,
+        /// Its verified proof.
+        finality: Box<Finality>,
+    },
+    /// A cancel marker used the id.
+    Cancelled {
+        /// The verified proof, with the marker in `applied_transfer`.
+        finality: Box<Finality>,
+    },
+    /// The validators lack the history to tell whether it took effect. Or the id took effect before protocol
+    /// version 4, and nothing proves yet that this body never does.
+    Indeterminate {
+        /// The cause.
+        reason: String,
+    },
+    /// A validator holds the transfer but has not finalized it.
+    Pending,
+    /// No validator that answered has a record. It may still be pending elsewhere and take effect later.
+    Unknown,
+}
+
+/// The state of one [`Payment`](crate::Payment). Submitting it again is safe in every state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PaymentStatus {
+    /// It took effect.
+    Finalized,
+    /// Other content used its id.
+    Conflict,
+    /// A cancel marker used its id, or the id of its renewal.
+    Cancelled,
+    /// Equal content took effect with its id before its first date. It is unpaid.
+    PaidBeforeDate,
+    /// The attempt's deadline passed before it took effect.
+    Expired {
+        /// As in [`Resolution::Expired`].
+        is_final: bool,
+    },
+    /// A validator states that it holds the id.
+    Pending,
+    /// No validator that answered has a record, or a submission got no answer in time.
+    Unknown,
+    /// The validators neither accept it nor prove its outcome.
+    Indeterminate,
+    /// See [`Error::OverQuota`].
+    OverQuota,
+    /// See [`Error::Unmigrated`].
+    Unmigrated,
+    /// This attempt was not sent, or the latest configuration does not admit it.
+    Rejected,
+}
+
+impl PaymentStatus {
+    /// Returns whether the status is proved and never changes. Only an explicit renewal follows a final `Expired`.
+    pub fn is_final(self) -> bool {
+        use PaymentStatus::*;
+        matches!(
+            self,
+            Finalized | Conflict | Cancelled | PaidBeforeDate | Expired { is_final: true }
+        )
+    }
+
+    /// Returns the name that the commands print.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Finalized => "finalized",
+            Self::Conflict => "conflict",
+            Self::Cancelled => "cancelled",
+            Self::PaidBeforeDate => "paid_before_date",
+            Self::Expired { .. } => "expired",
+            Self::Pending => "pending",
+            Self::Unknown => "unknown",
+            Self::Indeterminate => "indeterminate",
+            Self::OverQuota => "over_quota",
+            Self::Unmigrated => "unmigrated",
+            Self::Rejected => "rejected",
+        }
+    }
+}
+
+/// The status of a [`Payment`](crate::Payment), with its evidence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentResult {
+    /// The status.
+    pub status: PaymentStatus,
+    /// The body that used the id, and its verified proof. It may be a marker, or a renewal with the derived id.
+    pub applied: Option<(Transfer, Box<Finality>)>,
+    /// The cause of an open status, or empty.
+    pub reason: String,
+    /// The error that left the status open.
+    pub error: Option<Error>,
+    /// Whether this call sent a body for the payment.
+    pub was_submitted: bool,
+}
+
+impl From<PaymentStatus> for PaymentResult {
+    fn from(status: PaymentStatus) -> Self {
+        let reason = match status {
+            PaymentStatus::Expired { is_final: false } => {
+                "this attempt expired, and another can still take effect; renew the payment, or cancel it before paying in another way"
+            }
+            _ => "",
+        };
+        Self {
+            status,
+            applied: None,
+            reason: reason.into(),
+            error: None,
+            was_submitted: false,
+        }
+    }
+}
+
+impl From<Error> for PaymentResult {
+    fn from(error: Error) -> Self {
+        let status = match error {
+            Error::OverQuota { .. } => PaymentStatus::OverQuota,
+            Error::Unmigrated { .. } => PaymentStatus::Unmigrated,
+            Error::Indeterminate { .. } => PaymentStatus::Indeterminate,
+            Error::Rejected { .. } | Error::InvalidTransfer(_) | Error::Unsupported(_) => {
+                PaymentStatus::Rejected
+            }
+            _ => PaymentStatus::Unknown,
+        };
+        Self {
+            reason: match &error {
+                Error::Indeterminate { reason } => reason.clone(),
+                error => error.to_string(),
+            },
+            error: Some(error),
+            ..status.into()
+        }
+    }
+}
+
+impl PaymentResult {
+    /// `verdict` must be a result of `IdUse::classify_payment`.
+    pub(crate) fn from_use(verdict: Verdict, applied: (Transfer, Box<Finality>)) -> Self {
+        let status = match verdict {
+            Verdict::Finalized => PaymentStatus::Finalized,
+            Verdict::Duplicate => PaymentStatus::PaidBeforeDate,
+            Verdict::Conflict => PaymentStatus::Conflict,
+            Verdict::Cancelled => PaymentStatus::Cancelled,
+            Verdict::Skipped | Verdict::Expired { .. } => {
+                unreachable!("{verdict:?} is no use of an id")
+            }
+        };
+        Self {
+            applied: Some(applied),
+            ..status.into()
+        }
+    }
+
+    /// Returns the outcome of the submission of `submitted`.
+    pub(crate) fn into_resolution(self, submitted: &Transfer) -> Result<Resolution, Error> {
+        let finality = self.applied.map(|(applied, finality)| Finality {
+            applied_transfer: Some(applied)
+                .filter(|applied| applied.as_ref().get_body() != submitted.as_ref().get_body()),
+            ..*finality
+        });
+        match (self.status, finality) {
+            (PaymentStatus::Finalized, Some(finality)) => Ok(Resolution::Finalized(finality)),
+            (PaymentStatus::PaidBeforeDate, Some(finality)) => Ok(Resolution::Duplicate(finality)),
+            (PaymentStatus::Conflict, Some(finality)) => Ok(Resolution::Conflict(finality)),
+            (PaymentStatus::Cancelled, Some(finality)) => Ok(Resolution::Cancelled(finality)),
+            (PaymentStatus::Expired { is_final }, _) => Ok(Resolution::Expired { is_final }),
+            _ => Err(self.error.unwrap_or(Error::Indeterminate {
+                reason: self.reason,
+            })),
+        }
+    }
+}
+
+impl From<PaymentResult> for Lookup {
+    fn from(result: PaymentResult) -> Self {
+        use PaymentStatus::*;
+        match (result.status, result.applied) {
+            (Finalized, Some((transfer, finality))) => Self::Finalized { transfer, finality },
+            (Conflict | PaidBeforeDate, Some((transfer, finality))) => {
+                Self::OtherUse { transfer, finality }
+            }
+            (Cancelled, Some((marker, mut finality))) => {
+                finality.applied_transfer = Some(marker);
+                Self::Cancelled { finality }
+            }
+            (Expired { is_final }, _) => Self::Expired { is_final },
+            (Pending, _) => Self::Pending,
+            (Unknown, _) => Self::Unknown,
+            _ => Self::Indeterminate {
+                reason: result.reason,
+            },
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use delmora_api::{Limits, Quota};
-use delmora_client::failover::{Answer, RequestId, Response};
+use delmora_client::failover::{RequestId, Response, TransferResponse};
 use delmora_types::api::SealSchedule;
 use delmora_types::{MemberId, Slot, Transfer, TransferKey};
 use rustc_hash::FxHashMap;
@@ -32,7 +32,7 @@ pub(crate) enum Condition {
     Results {
         /// With their deadlines.
         keys: Vec<(TransferKey, u64)>,
-        answers: Vec<Answer>,
+        answers: Vec<TransferResponse>,
         admitted_at_ms: u64,
     },
     Proof(Slot),
@@ -41,7 +41,7 @@ pub(crate) enum Condition {
 impl Condition {
     fn holds_at(&self, published: Slot) -> bool {
         match self {
-            Self::Results { answers, .. } => !answers.contains(&Answer::Pending),
+            Self::Results { answers, .. } => !answers.contains(&TransferResponse::Pending),
             Self::Proof(slot) => *slot <= published,
         }
     }
@@ -104,20 +104,22 @@ impl Api {
         chain: &Chain,
         transfers: &mut Vec<Transfer>,
         now_ms: u64,
-    ) -> Vec<Answer> {
+    ) -> Vec<TransferResponse> {
         let mut answers = Vec::new();
         transfers.retain(|transfer| {
             let key = transfer.as_ref().get_key();
             let is_pending = self.pending.contains_key(&key);
             let expires_at_ms = transfer.as_ref().get_expires_at_ms();
             let answer = match chain.find_applied_slot(key, self.published) {
-                Some(slot) => Answer::Finalized(slot),
-                None if expires_at_ms < self.next_start_ms => Answer::Refused,
-                None if is_pending || self.has_capacity(transfer, now_ms) => Answer::Pending,
-                None => Answer::Overloaded,
+                Some(slot) => TransferResponse::Finalized(slot),
+                None if expires_at_ms < self.next_start_ms => TransferResponse::Refused,
+                None if is_pending || self.has_capacity(transfer, now_ms) => {
+                    TransferResponse::Pending
+                }
+                None => TransferResponse::Overloaded,
             };
             answers.push(answer);
-            let is_new = answer == Answer::Pending && !is_pending;
+            let is_new = answer == TransferResponse::Pending && !is_pending;
             if is_new {
                 self.insert_transfer(transfer);
             }
@@ -175,9 +177,9 @@ impl Api {
             if let Condition::Results { keys, answers, .. } = &mut request.condition {
                 for ((key, expires_at_ms), answer) in keys.iter().zip(answers) {
                     if let Some(applied_slot) = chain.find_applied_slot(*key, slot) {
-                        *answer = Answer::Finalized(applied_slot);
+                        *answer = TransferResponse::Finalized(applied_slot);
                     } else if *expires_at_ms < next_start_ms {
-                        *answer = Answer::Refused;
+                        *answer = TransferResponse::Refused;
                     }
                 }
             }
@@ -203,7 +205,7 @@ impl Api {
                 answers,
                 admitted_at_ms,
             } => Response::Submit {
-                retry_after: (answers.contains(&Answer::Overloaded)
+                retry_after: (answers.contains(&TransferResponse::Overloaded)
                     && self.quota.is_backlogged(keys[0].0.debtor_member))
                 .then_some(RETRY_AFTER),
                 answers,

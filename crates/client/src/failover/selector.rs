@@ -4,14 +4,13 @@
 //! validator does not: it answers, it proves that the chain advances, or it finalizes a transfer
 //! faster. So neither a halt of the network nor a failure of the client's own link moves a transfer.
 
-mod trials;
+mod canaries;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use delmora_types::Slot;
 
-use self::trials::Trial;
 use super::backoff::Backoff;
 use super::endpoints::Endpoints;
 use super::message::{Action, EndpointIndex, Failure, HOME, Time};
@@ -22,6 +21,13 @@ use super::timing::{
     MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, RETURN_BACKOFF,
     SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_silence_timeout, get_transmission_time,
 };
+
+/// A canary that was finalized.
+struct Canary {
+    endpoint: EndpointIndex,
+    queued_at: Time,
+    latency: Duration,
+}
 
 /// Why a replacement for the active validator is searched.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,8 +55,8 @@ struct Route {
     resolved_at: Time,
     /// The last sample of its latency.
     last_latency: Duration,
-    /// A trial that was faster than the validator's earlier transfers.
-    fast_trial: Option<Trial>,
+    /// A canary that was faster than the validator's earlier transfers.
+    fast_canary: Option<Canary>,
     /// When the first probe since `last_response_at` was sent.
     silent_since: Option<Time>,
     has_late_probe: bool,
@@ -143,7 +149,11 @@ impl Selector {
     /// Returns the standbys, first those that are most likely to finalize a transfer that `holders` did not.
     pub fn rank_standbys(&self, holders: EndpointSet) -> Vec<EndpointIndex> {
         let (mut standbys, regions) = (self.standbys.clone(), &self.endpoints.ranking.regions);
-        let faster = self.route.fast_trial.as_ref().map(|trial| trial.endpoint);
+        let faster = self
+            .route
+            .fast_canary
+            .as_ref()
+            .map(|canary| canary.endpoint);
         standbys.sort_by_key(|&standby| {
             let state = &self.endpoints.states[standby];
             // Whatever keeps the active validator from its peers probably affects its whole region.
@@ -206,7 +216,7 @@ impl Selector {
             return;
         }
         self.route.resolved_at = now;
-        self.endpoints.states[self.route.endpoint].needs_trial = false;
+        self.endpoints.states[self.route.endpoint].needs_canary = false;
     }
 
     pub fn record_failure(&mut self, now: Time, endpoint: EndpointIndex, failure: Failure) {

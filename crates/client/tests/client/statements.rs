@@ -1,4 +1,3 @@
-use delmora_client::mock::Behavior;
 use delmora_types::{EncodedBody, Slot};
 use futures_util::future::join_all;
 

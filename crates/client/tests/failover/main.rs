@@ -172,9 +172,12 @@ fn a_byzantine_validator_delays_a_transfer_by_a_bounded_time() {
         let id = network.submit_transfer();
         let (behavior, limit_ms) = [
             (Behavior::Failing(Failure::Invalid), 900),
-            (Behavior::Answering(Answer::Declined, None), 900),
-            (Behavior::Answering(Answer::Pending, None), 1900),
-            (Behavior::Answering(Answer::Overloaded, None), 1900),
+            (Behavior::Answering(TransferResponse::Declined, None), 900),
+            (Behavior::Answering(TransferResponse::Pending, None), 1900),
+            (
+                Behavior::Answering(TransferResponse::Overloaded, None),
+                1900,
+            ),
             (Behavior::Inflating, 6000),
             (Behavior::Censoring(id), 1900),
         ][index];
@@ -191,7 +194,7 @@ fn a_byzantine_validator_delays_a_transfer_by_a_bounded_time() {
 }
 
 #[test]
-fn a_home_with_an_outbound_cut_gets_only_rare_trials_until_it_recovers() {
+fn a_home_with_an_outbound_cut_gets_only_rare_canarys_until_it_recovers() {
     let mut network = Network::start("aab", 20);
     network.behaviors[..2].fill(Behavior::OutboundCut);
     network.run_for(2500);
@@ -230,7 +233,11 @@ fn the_client_returns_after_a_freeze_or_a_crash_with_or_without_traffic() {
 
 #[test]
 fn a_refused_or_unresolved_transfer_delays_no_other() {
-    for answer in [Answer::Refused, Answer::Pending, Answer::Declined] {
+    for answer in [
+        TransferResponse::Refused,
+        TransferResponse::Pending,
+        TransferResponse::Declined,
+    ] {
         let mut network = Network::start("aab", 7);
         let id = network.submit_transfer();
         network
@@ -242,13 +249,17 @@ fn a_refused_or_unresolved_transfer_delays_no_other() {
             "{answer:?}"
         );
         // Only the unresolved transfer is offered to the standbys, once to each.
-        let copy_count = if answer == Answer::Pending { 2 } else { 0 };
+        let copy_count = if answer == TransferResponse::Pending {
+            2
+        } else {
+            0
+        };
         assert_eq!(network.count_moves(), (0, copy_count));
         let mut submissions = network.submissions.iter();
         assert!(submissions.all(|(_, endpoint, ids)| *endpoint == HOME || *ids == [id]));
         assert_eq!(
             network.abandoned.get(&id),
-            (answer == Answer::Declined).then_some(&AbandonReason::Declined)
+            (answer == TransferResponse::Declined).then_some(&AbandonReason::Declined)
         );
     }
 }
@@ -288,7 +299,7 @@ fn every_transfer_is_finalized_once_after_random_failures() {
                 Behavior::Isolated(network.get_finalized_slot()),
                 Behavior::Failing(Failure::Invalid),
                 Behavior::Failing(Failure::Unavailable),
-                Behavior::Answering(Answer::Overloaded, None),
+                Behavior::Answering(TransferResponse::Overloaded, None),
             ];
             network.behaviors[rng.random_range(0..regions.len())] =
                 *behaviors.choose(&mut rng).unwrap();
@@ -309,7 +320,7 @@ fn every_transfer_is_finalized_once_after_random_failures() {
 #[test]
 fn overload_is_retried_at_the_same_validator() {
     let mut network = Network::start("aab", 0);
-    network.behaviors[0] = Behavior::Answering(Answer::Overloaded, None);
+    network.behaviors[0] = Behavior::Answering(TransferResponse::Overloaded, None);
     network.submit_transfer();
     while network.failover.get_counters().overloaded_transfer_count < 3 {
         network.run_for(1);
@@ -357,8 +368,8 @@ fn a_failed_home_costs_one_failover_and_one_copy() {
             Behavior::Failing(Failure::Unavailable),
             Behavior::Isolated(network.get_finalized_slot()),
             Behavior::Censoring(id),
-            Behavior::Answering(Answer::Pending, None),
-            Behavior::Answering(Answer::Overloaded, None),
+            Behavior::Answering(TransferResponse::Pending, None),
+            Behavior::Answering(TransferResponse::Overloaded, None),
         ][index];
         network.behaviors[0] = behavior;
         network.drain_transfers();
@@ -414,8 +425,12 @@ fn an_expired_poll_is_not_renewed_for_a_transfer_that_has_ended_since() {
     };
     // The first response after a probe's timeout makes the second request a draining one.
     failover.handle_response(now, open_probe.unwrap(), Ok(Response::Status(Slot(0))));
-    failover.handle_response(now, second, build_response(Answer::Pending));
-    let resolved = failover.handle_response(now, first, build_response(Answer::Finalized(Slot(1))));
+    failover.handle_response(now, second, build_response(TransferResponse::Pending));
+    let resolved = failover.handle_response(
+        now,
+        first,
+        build_response(TransferResponse::Finalized(Slot(1))),
+    );
     assert_eq!(resolved.len(), 1);
     let is_submission = |action: &Action| {
         matches!(

@@ -122,8 +122,7 @@ impl LoadGenerator {
         let connect_bank = async |&bank: &u32| {
             let validators = placement.list_known_validators(bank, &fault_sets);
             let mut config = deployment.build_client_config(validators, placement.get_region(bank));
-            (config.submit_timeout, config.failover_strategy) =
-                (SUBMIT_TIMEOUT, workload.failover_strategy);
+            config.submit_timeout = SUBMIT_TIMEOUT;
             if let Some(authority) = &authority {
                 config.tls = Some(authority.provide_member_files(bank)?);
             }

@@ -1,0 +1,246 @@
+//! Submits, looks up and cancels many payments with bounded memory.
+
+use std::collections::BTreeSet;
+
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{MemberId, SecretKey, Transfer, TransferBody, TransferKey};
+
+use self::run::{Operation, Run};
+use crate::{
+    Client, Error, Finality, Lookup, LookupKey, MigrationProgress, Payment, PaymentResult,
+    PaymentStatus, sign_transfers,
+};
+
+mod run;
+
+/// The result of [`Client::renew_transfers`] for one body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Renewal {
+    /// It provably expired under its previous expiry. Submit this transfer. It has the derived id if the
+    /// body's id is dated and its range has ended.
+    Signed(Transfer),
+    /// Nothing was signed, because of this result under the previous expiry.
+    NotSigned(Lookup),
+}
+
+/// Returns a callback that stores each result at its index in `results`.
+fn store_results(
+    results: &mut Vec<PaymentResult>,
+    count: usize,
+) -> impl FnMut(usize, PaymentResult) -> Result<(), Error> {
+    results.resize(count, PaymentStatus::Unknown.into());
+    |index, result| {
+        results[index] = result;
+        Ok(())
+    }
+}
+
+/// The methods with `visit` call it once for each index of `payments`, in any order, and stop at its first
+/// error. They take 100,000 payments at a time. One payment's failure is its result, and only a failed
+/// lookup fails the call. Repeating a call is always safe, on any machine.
+impl Client {
+    /// Submits each payment, unless a lookup shows that its id is used. It waits for `max_pending_bytes`.
+    pub async fn submit_payments<'a, E: From<Error>>(
+        &self,
+        payments: impl IntoIterator<Item = Payment>,
+        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let run = Run::new(
+            self,
+            Operation::Submit,
+            |member| Some(get_secret_key(member).clone()),
+            visit,
+        );
+        run.process_payments(payments.into_iter()).await
+    }
+
+    /// Uses each payment's id with a cancel marker. The chain orders it against every attempt, so the
+    /// status is `Cancelled`, or that of the body that used the id first. For a dated id whose range
+    /// has ended, it cancels the renewal's id.
+    pub async fn cancel_payments<'a, E: From<Error>>(
+        &self,
+        payments: impl IntoIterator<Item = Payment>,
+        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let run = Run::new(
+            self,
+            Operation::Cancel,
+            |member| Some(get_secret_key(member).clone()),
+            visit,
+        );
+        run.process_payments(payments.into_iter()).await
+    }
+
+    /// Looks up each payment, and the renewal of a dated id whose range has ended. It submits nothing.
+    pub async fn look_up_payments<E: From<Error>>(
+        &self,
+        payments: impl IntoIterator<Item = Payment>,
+        visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let run = Run::new(self, Operation::LookUp, |_| None, visit);
+        run.process_payments(payments.into_iter()).await
+    }
+
+    /// Cancels one id. See [`Self::cancel_transfers`].
+    pub async fn cancel_transfer(
+        &self,
+        key: TransferKey,
+        secret_key: &SecretKey,
+    ) -> Result<PaymentResult, Error> {
+        Ok(self
+            .cancel_transfers(&[key], |_| secret_key)
+            .await?
+            .remove(0))
+    }
+
+    /// Like [`Self::cancel_payments`], in order. `Finalized` means that any content used the id first.
+    pub async fn cancel_transfers<'a>(
+        &self,
+        keys: &[TransferKey],
+        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let payments = Vec::from_iter(keys.iter().map(|key| Payment::from(LookupKey::from(*key))));
+        let mut results = Vec::new();
+        (self.cancel_payments(
+            payments,
+            get_secret_key,
+            store_results(&mut results, keys.len()),
+        ))
+        .await?;
+        Ok(results)
+    }
+
+    /// Like [`Self::look_up_transfers`], and also finds the renewal of a dated id whose range has ended.
+    pub async fn check_transfers(
+        &self,
+        keys: &[impl Into<LookupKey> + Copy + Sync],
+    ) -> Result<Vec<Lookup>, Error> {
+        let payments = Vec::from_iter(keys.iter().map(|key| Payment::from((*key).into())));
+        let mut results = Vec::new();
+        (self.look_up_payments(payments, store_results(&mut results, keys.len()))).await?;
+        Ok(results.into_iter().map(Lookup::from).collect())
+    }
+
+    /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired under
+    /// the expiry that it has. Repeating the call never pays twice, whatever `expires_at_ms` is.
+    ///
+    /// It first migrates each debtor that needs it, since a signed transfer cannot do that.
+    pub async fn renew_transfers<'a>(
+        &self,
+        bodies: &[TransferBody],
+        expires_at_ms: u64,
+        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+    ) -> Result<Vec<Renewal>, Error> {
+        let configuration = self.fetch_supported_configuration().await?;
+        let window_ms = configuration.get_parameters().get_deduplication_window_ms();
+        if self.get_identity().find_last_legacy_slot().await?.is_some() {
+            let needs_migration = |body: &&TransferBody| {
+                LookupKey::from(*body).key.get_deadline_ms(0, window_ms) < Some(get_unix_time_ms())
+            };
+            for member in BTreeSet::from_iter(
+                bodies
+                    .iter()
+                    .filter(needs_migration)
+                    .map(|body| body.debtor_member),
+            ) {
+                self.migrate_member(member, get_secret_key(member)).await?;
+            }
+        }
+        let lookups = self.check_transfers(&Vec::from_iter(bodies)).await?;
+        let renew_body = |(body, lookup): (&TransferBody, &Lookup)| {
+            let id = match lookup {
+                Lookup::Expired { is_final: true } => delmora_types::derive_renewal_id(&body.id),
+                Lookup::Expired { is_final: false } => body.id,
+                _ => return None,
+            };
+            Some(TransferBody {
+                id,
+                expires_at_ms,
+                ..body.clone()
+            })
+        };
+        let renewed_bodies = bodies.iter().zip(&lookups).filter_map(renew_body);
+        let mut transfers =
+            sign_transfers(renewed_bodies, &configuration, get_secret_key).into_iter();
+        let build_renewal = |lookup| match lookup {
+            Lookup::Expired { .. } => {
+                (transfers.next().expect("each expired body is signed")).map(Renewal::Signed)
+            }
+            lookup => Ok(Renewal::NotSigned(lookup)),
+        };
+        lookups.into_iter().map(build_renewal).collect()
+    }
+
+    /// Submits `marker` under a deadline of today, and returns the body that used its id, with the proof.
+    /// That may be another body, so compare them. Cancel payments with [`Self::cancel_payments`].
+    ///
+    /// # Errors
+    /// [`Error::Unsupported`] before protocol version 4.
+    pub async fn submit_marker(
+        &self,
+        marker: &TransferBody,
+        secret_key: &SecretKey,
+    ) -> Result<(Transfer, Finality), Error> {
+        self.get_identity().require_switch("a marker").await?;
+        let id_use = self
+            .get_identity()
+            .submit_marker(marker, secret_key)
+            .await?;
+        Ok((id_use.transfer, *id_use.finality))
+    }
+
+    /// Returns the body that used the id of a marker, with the proof. `None` has no proof.
+    pub async fn look_up_marker(
+        &self,
+        key: TransferKey,
+    ) -> Result<Option<(Transfer, Finality)>, Error> {
+        let id_use = self.get_identity().look_up_markers(&[key]).await?.remove(0);
+        Ok(id_use.map(|id_use| (id_use.transfer, *id_use.finality)))
+    }
+
+    /// Imports the ids that `member` used before protocol version 4, after which the ledger accepts its
+    /// permanent ids. Submissions with a key do this by themselves. It needs no local state, continues
+    /// where any machine has stopped, and returns at once if the member needs no migration.
+    ///
+    /// # Errors
+    /// [`Error::Unsupported`] before protocol version 4, and otherwise [`Error::Unmigrated`] with the cause.
+    pub async fn migrate_member(
+        &self,
+        member: MemberId,
+        secret_key: &SecretKey,
+    ) -> Result<(), Error> {
+        self.get_identity()
+            .complete_migration(member, Some(secret_key))
+            .await
+    }
+
+    /// Like [`Self::migrate_member`], and calls `report_progress` as it reads the member's statement.
+    pub async fn migrate_member_with_progress(
+        &self,
+        member: MemberId,
+        secret_key: &SecretKey,
+        mut report_progress: impl FnMut(MigrationProgress),
+    ) -> Result<(), Error> {
+        let mut progress = self.get_identity().watch_migration(member);
+        let mut migration = std::pin::pin!(self.migrate_member(member, secret_key));
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = progress.changed() => {
+                    let latest = *progress.borrow_and_update();
+                    report_progress(latest);
+                }
+                result = &mut migration => return result,
+            }
+        }
+    }
+
+    /// Makes migrations write a progress marker after `import_count` ids.
+    #[cfg(feature = "mock")]
+    pub fn set_migration_progress_interval(&self, import_count: u64) {
+        (self.get_identity().progress_interval)
+            .store(import_count, std::sync::atomic::Ordering::Relaxed);
+    }
+}
