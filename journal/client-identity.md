@@ -10,6 +10,8 @@ The client of 0.4.0 searched history for earlier uses of each id: 1,988 lines, a
 `IdUse::classify_payment` in `types` compares one use of an id with one payment: cancelled, conflict, paid before its date, or finalized. Submissions, lookups, the statement and `reconcile` all call it.
 
 - A use with the deadline of the payment's first date is this payment even if its block is stamped before that date. Otherwise a client whose clock is ahead would get `paid_before_date` for its own renewal.
+  That was too narrow: the model test found a *renewal* that was stamped before the first date, `finalized` for one machine and `paid_before_date` for another. Now any later deadline counts too, if the block is at most ten minutes before the date.
+  Without that bound, yesterday evening's payment with a stated deadline of a whole window would pay today's row.
 - 0.4.0 took a transfer without a deadline, as of release 0.1, for the payment of any date. It is now `paid_before_date` like any other earlier use: January's `RENT` does not pay February's.
 
 ## Receipts of versions 2 and 3

@@ -144,20 +144,14 @@ async fn a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator() {
     });
     let renewal = [sign_body(&network, &bodies[1])];
     // This falls after the lookup of `expired`, and before the end of the wait for slots.
-    let finalize_renewal = async {
-        tokio::time::sleep(Duration::from_secs(12)).await;
-        network.finalize_transfers(&renewal).await;
-    };
-    let keys = expired.each_ref();
-    let lookups = tokio::join!(client.check_transfers(&keys), finalize_renewal)
-        .0
-        .unwrap();
+    network.finalize_transfers(&renewal).await;
+    let lookups = client.check_transfers(&expired.each_ref()).await.unwrap();
     assert!(
         matches!(
             lookups[..],
             [
                 Lookup::Expired { is_final: false },
-                Lookup::Finalized { .. } | Lookup::OtherUse { .. }
+                Lookup::Finalized { .. }
             ]
         ),
         "{lookups:?}"

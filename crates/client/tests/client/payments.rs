@@ -79,18 +79,33 @@ async fn a_use_before_the_first_date_is_another_payment() {
 }
 
 #[tokio::test]
-async fn a_renewal_finds_the_attempt_of_a_clock_that_was_ahead() {
-    let network = MockNetwork::start_in_past(4, 60_000).await;
-    let (client, date_ms) = (start_client(&network), get_unix_time_ms() - 1000);
-    for payment in [
-        build_payment([1; 16], date_ms, None),
-        build_payment([1; 16], date_ms + 500, Some(date_ms)),
-    ] {
-        assert_eq!(
-            submit_payment(&client, &network, &payment).await.status,
-            PaymentStatus::Finalized
-        );
+async fn the_attempts_of_a_clock_that_is_ahead_are_one_payment() {
+    for (lead_ms, is_renewal_first) in [(3_600_000, false), (60_000, true)] {
+        let network = MockNetwork::start_in_past(4, lead_ms).await;
+        let (client, date_ms) = (start_client(&network), get_unix_time_ms() - 1000);
+        let mut payments = [
+            build_payment([1; 16], date_ms, None),
+            build_payment([1; 16], date_ms + 500, Some(date_ms)),
+        ];
+        payments.rotate_left(usize::from(is_renewal_first));
+        for payment in payments {
+            assert_eq!(submit_payment(&client, &network, &payment).await.status, PaymentStatus::Finalized);
+        }
     }
+}
+
+#[tokio::test]
+async fn a_distant_deadline_does_not_make_an_earlier_use_this_payment() {
+    let network = MockNetwork::start_in_past(4, 3_600_000).await;
+    let now_ms = get_unix_time_ms();
+    let earlier = TransferBody {
+        id: [1; 16],
+        expires_at_ms: now_ms - 3_601_000 + WINDOW_MS,
+        ..build_body()
+    };
+    network.finalize_transfers(&[sign_body(&network, &earlier)]).await;
+    let result = look_up_payment(&start_client(&network), &build_payment([1; 16], now_ms, None)).await;
+    assert_eq!(result.status, PaymentStatus::PaidBeforeDate);
 }
 
 #[tokio::test]

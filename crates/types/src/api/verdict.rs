@@ -9,6 +9,9 @@ use crate::{
     Parameters, Receipt, Result, Slot, SlotProof, Transfer, TransferKey, TransferRef, Verifier,
 };
 
+/// How far a signer's clock may be ahead of the chain for its renewals to be recognized.
+const MAX_CLOCK_LEAD_MS: u64 = 600_000;
+
 /// Verifies the signatures of proofs. An implementation may cache its results.
 pub trait EvidenceVerifier {
     /// The parameters of the latest known configuration.
@@ -139,10 +142,14 @@ impl IdUse {
             (![0, AbsenceClaim::UNKNOWN_EXPIRY].contains(&claim.expires_at_ms))
                 .then(|| compute_implied_date_ms(claim.expires_at_ms, parameters))
         });
-        // If the signer's clock is ahead, the attempt of a date is stamped before that date.
-        let precedes_date = |date_ms| {
-            self.timestamp_ms < date_ms
-                && self.expires_at_ms != compute_dated_deadline_ms(date_ms, parameters)
+        // If the signer's clock is ahead, an attempt is stamped before its own date. Its deadline then shows
+        // that date, although a stated deadline of an earlier payment can be as late.
+        let precedes_date = |date_ms: u64| {
+            let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
+            let lead_ms = date_ms.saturating_sub(self.timestamp_ms);
+            lead_ms > 0
+                && self.expires_at_ms != deadline_ms
+                && (self.expires_at_ms < deadline_ms || lead_ms > MAX_CLOCK_LEAD_MS)
         };
         match date_ms.is_some_and(precedes_date) {
             true => Verdict::Duplicate,
