@@ -197,19 +197,17 @@ impl Connection {
         content_type: &'static str,
         body: Bytes,
     ) -> Result<Response<Incoming>, RequestError> {
-        let mut request = Request::builder()
-            .uri(format!("{}{path}", self.base_url))
-            .header(ACCEPT, content_type);
+        let mut request = Request::builder().uri(format!("{}{path}", self.base_url));
         if method == Method::POST {
             request = request.header(CONTENT_TYPE, content_type);
         }
         if method == Method::POST && content_type == BINARY_CONTENT_TYPE {
-            // A validator of release 0.2.0 reads only the first `Accept`, and answers with results
-            // that refer to no table.
             let (name, once) = SLOT_PROOFS_ONCE_HEADER;
             request = request
                 .header(ACCEPT, RESULTS_CONTENT_TYPE)
                 .header(name, once);
+        } else {
+            request = request.header(ACCEPT, content_type);
         }
         let Sender {
             mut requests,

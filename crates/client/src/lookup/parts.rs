@@ -4,12 +4,11 @@
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::LookupKey;
-use crate::Error;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
 use crate::pool::Pool;
+use crate::{Error, LookupKey};
 
 /// Each slow failure divides the keys of a request by this.
 const PART_COUNT: usize = 8;

@@ -9,24 +9,31 @@ use delmora_execution::MemoryLedger;
 use delmora_types::api::{TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::DealtNetwork;
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
-    ChainProof, Checkpoint, CommitCertificate, FinalizedBlock, Manifest, Outcome, ReceiptBuilder,
-    Slot, StatementTree, Transfer, TransferKey, ValidatorIndex, View, build_attestation_message,
-    build_checkpoint_message, build_commit_message,
+    ChainProof, Checkpoint, CommitCertificate, Configuration, FinalizedBlock, Hash, Manifest,
+    Outcome, ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex, View,
+    build_attestation_message, build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 
-#[derive(Default)]
 pub(super) struct State {
     pub is_halted: bool,
     blocks: Vec<FinalizedBlock>,
     /// The heads after each of `blocks`.
     pub statement_trees: Vec<StatementTree>,
+    pub proofs: Vec<ConfigurationProof>,
     pending: Vec<Transfer>,
-    ledger: Option<MemoryLedger>,
-    /// The results of each key in chain order, by whether those occurrences were applied.
-    results: HashMap<(TransferKey, bool), Vec<TransferResult>>,
+    pub pending_records: Vec<Batch>,
+    pub change_count: u64,
+    /// How many more submitted transfers reach a block. `None` admits all.
+    pub admission_limit: Option<usize>,
+    pub ledger: MemoryLedger,
+    /// The results of each key in chain order, by whether those occurrences used the id.
+    pub results: HashMap<(TransferKey, bool), Vec<TransferResult>>,
+    /// The latest outcome of each body, by its hash.
+    pub outcomes: HashMap<Hash, (Slot, Outcome)>,
 }
 
 pub(super) struct Chain {
@@ -38,9 +45,22 @@ pub(super) struct Chain {
 
 impl Chain {
     pub fn new(keys: DealtNetwork) -> Self {
+        let state = State {
+            is_halted: false,
+            blocks: Vec::new(),
+            statement_trees: Vec::new(),
+            proofs: Vec::new(),
+            pending: Vec::new(),
+            pending_records: Vec::new(),
+            change_count: 0,
+            admission_limit: None,
+            ledger: MemoryLedger::new(&keys.genesis),
+            results: HashMap::new(),
+            outcomes: HashMap::new(),
+        };
         Self {
             keys,
-            state: Mutex::default(),
+            state: Mutex::new(state),
             lag_ms: AtomicU64::default(),
         }
     }
@@ -82,33 +102,28 @@ impl Chain {
         let anchor = anchor_index.map_or(genesis.get_network_id(), |index| {
             state.blocks[index].link.chain_hash
         });
-        let batches: Vec<_> = Batch::from_transfers(&std::mem::take(&mut state.pending))
-            .into_iter()
-            .collect();
+        let mut batches = std::mem::take(&mut state.pending_records);
+        batches.extend(Batch::from_transfers(&std::mem::take(&mut state.pending)));
         let certified =
             self.certify_block(parent.slot.next(), anchor, batches, genesis.get_quorum());
-        let ledger = state
-            .ledger
-            .get_or_insert_with(|| MemoryLedger::new(genesis));
-        let finalized = ledger.append_block(certified);
+        let governance = state.ledger.state.get_governance();
+        (state.proofs)
+            .extend(governance.build_proof(certified.block.get_header(), &certified.certificate));
+        let finalized = state.ledger.append_block(certified);
         state
             .statement_trees
-            .push(ledger.state.get_statements().clone());
-        for (result, outcome) in build_results(&self.keys, &finalized)
-            .into_iter()
-            .zip(&finalized.outcomes)
-        {
-            let key = result
-                .transfer
-                .as_ref()
-                .expect("results hold their transfer")
-                .as_ref()
-                .get_key();
+            .push(state.ledger.state.get_statements().clone());
+        let results = build_results(&self.keys, &finalized);
+        for ((transfer, outcome), result) in finalized.iter_outcomes().zip(results) {
+            let is_used = outcome.uses_id();
             state
                 .results
-                .entry((key, *outcome == Outcome::Applied))
+                .entry((transfer.get_key(), is_used))
                 .or_default()
                 .push(result);
+            state
+                .outcomes
+                .insert(transfer.compute_body_hash(), (finalized.link.slot, outcome));
         }
         state.blocks.push(finalized);
     }
@@ -116,14 +131,14 @@ impl Chain {
     pub fn certify_block(
         &self,
         slot: Slot,
-        anchor: delmora_types::Hash,
+        anchor: Hash,
         batches: Vec<Batch>,
         signer_count: usize,
     ) -> CertifiedBlock {
         let digests = batches.iter().map(Batch::get_digest).collect();
         let timestamp_ms = get_unix_time_ms() - self.lag_ms.load(Ordering::Relaxed);
         let manifest = Manifest::new(slot, ValidatorIndex(0), timestamp_ms, anchor, digests)
-            .expect("there is at most one batch");
+            .expect("there are few batches");
         let (view, block_hash) = (View(0), manifest.get_block_hash());
         let signatures = self.keys.sign_message(
             &build_commit_message(&self.keys.genesis.get_network_id(), slot, view, &block_hash),
@@ -174,51 +189,17 @@ impl Chain {
             .cloned()
     }
 
-    pub fn find_result(&self, key: TransferKey, is_applied: bool) -> Option<TransferResult> {
-        self.state
-            .lock()
-            .results
-            .get(&(key, is_applied))?
-            .first()
-            .cloned()
+    /// Like [`Self::add_transfers`], within `admission_limit`.
+    pub fn admit_transfers(&self, transfers: impl Iterator<Item = Transfer>) {
+        let state = &mut *self.state.lock();
+        let admitted = Vec::from_iter(transfers.take(state.admission_limit.unwrap_or(usize::MAX)));
+        state.admission_limit = state.admission_limit.map(|count| count - admitted.len());
+        state.pending.extend(admitted);
     }
 
-    /// Returns the use of an id that a validator reports for `claim`: the first that is retained
-    /// through the deadline, or else the last of the window before. Of the uses after the deadline,
-    /// it finds those of the next window and of the current one, if `has_later_uses`.
-    pub fn find_applied_result(
-        &self,
-        claim: AbsenceClaim,
-        has_later_uses: bool,
-    ) -> Option<TransferResult> {
-        let (state, parameters) = (self.state.lock(), self.keys.genesis.get_parameters());
-        let results = state.results.get(&(claim.key, true))?;
-        let Some(deadline_ms) = (claim.get_deadline_ms(parameters))
-            .filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
-        else {
-            return results.last().cloned();
-        };
-        let (window_ms, now_ms) = (parameters.get_deduplication_window_ms(), get_unix_time_ms());
-        let is_searched = move |time_ms: u64| {
-            time_ms <= deadline_ms
-                || has_later_uses
-                    && (time_ms <= deadline_ms + window_ms || time_ms + window_ms >= now_ms)
-        };
-        let is_within = |window_count: u64| {
-            let start_ms = deadline_ms.saturating_sub(window_count * window_ms);
-            move |result: &&TransferResult| {
-                (result
-                    .receipt
-                    .iter()
-                    .map(|receipt| receipt.header.timestamp_ms))
-                .any(|time_ms| time_ms >= start_ms && is_searched(time_ms))
-            }
-        };
-        (results
-            .iter()
-            .find(is_within(1))
-            .or(results.iter().rfind(is_within(2))))
-        .cloned()
+    /// Returns the configuration of the next slot.
+    pub fn get_configuration(&self) -> Configuration {
+        self.state.lock().ledger.state.get_configuration().clone()
     }
 
     /// Returns an `expired` result that `signer_count` validators attest.

@@ -33,7 +33,7 @@ pub enum Behavior {
     /// Never seals this transfer.
     Censoring(TransferId),
     /// Gives this answer at once, for one transfer or for all.
-    Answering(Answer, Option<TransferId>),
+    Answering(TransferResponse, Option<TransferId>),
 }
 
 struct OpenRequest {
@@ -273,9 +273,9 @@ impl Network {
                         Some(answer)
                     }
                     (_, Some(&applied)) if applied <= slot => {
-                        Some(Answer::Finalized(Slot(applied)))
+                        Some(TransferResponse::Finalized(Slot(applied)))
                     }
-                    _ => (wait >= POLL_TIMEOUT).then_some(Answer::Pending),
+                    _ => (wait >= POLL_TIMEOUT).then_some(TransferResponse::Pending),
                 };
                 let answers = transfers.iter().map(build_answer).collect::<Option<_>>()?;
                 let seals = (1..=32).map(|index| (self.now_ms / SLOT_MS + index) * SLOT_MS);

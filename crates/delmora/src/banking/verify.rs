@@ -325,7 +325,7 @@ fn print_unpaid_report(
         .count();
     ensure!(
         unproved_count == 0,
-        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from the first slot until after a row's deadline, and --config, whose validators prove the time since; otherwise it is at most not_paid_in_period",
+        "{unproved_count} of {} rows are not proved unpaid for ever; that needs the statement of a party from the first slot, --config, whose validators prove the time since, and the debtor's `delmora transfer cancel`, without which a renewal can still pay a row",
         report.rows.len()
     );
     Ok(())
@@ -346,9 +346,15 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
     .with_context(|| path.display().to_string())?;
     output.map(OutputFile::commit).transpose()?;
     report.details.iter().for_each(|line| print_line!("{line}"));
-    let unlisted_count = report.transfer_count - report.details.len() as u64;
+    let unlisted_count = report.transfer_count + report.marker_count - report.details.len() as u64;
     if unlisted_count > 0 {
-        print_line!("and {unlisted_count} more; --output FILE lists all");
+        print_line!("and {unlisted_count} more; --output FILE lists all payments");
+    }
+    if report.marker_count > 0 {
+        print_line!(
+            "cancellations and other markers, not counted: {}",
+            report.marker_count
+        );
     }
     if report.repeat_count > 0 {
         print_line!("repeated lines, not counted: {}", report.repeat_count);

@@ -256,7 +256,7 @@ fn a_stolen_key_is_suspended_and_replaced() {
     ));
     assert_eq!(
         runtime.block_on(client.look_up_transfer(&create_transfer(&network, 1))),
-        Ok(Lookup::Expired)
+        Ok(Lookup::Expired { is_final: false })
     );
 }
 
