@@ -303,7 +303,7 @@ where
         item.was_submitted |= result.was_submitted;
         result.was_submitted = item.was_submitted;
         let has_next_stage = match (item.stage, result.status) {
-            (Stage::OwnId | Stage::MigratedId, PaymentStatus::Expired { is_final: true }) => true,
+            (stage, PaymentStatus::Expired { is_final: true }) => stage != Stage::RenewalId,
             (Stage::OwnId, PaymentStatus::Expired { is_final: false }) => {
                 let window_ms = self.get_parameters().get_deduplication_window_ms();
                 let range_end_ms = item.payment.get_key().get_deadline_ms(0, window_ms);

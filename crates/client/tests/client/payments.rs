@@ -89,7 +89,10 @@ async fn the_attempts_of_a_clock_that_is_ahead_are_one_payment() {
         ];
         payments.rotate_left(usize::from(is_renewal_first));
         for payment in payments {
-            assert_eq!(submit_payment(&client, &network, &payment).await.status, PaymentStatus::Finalized);
+            assert_eq!(
+                submit_payment(&client, &network, &payment).await.status,
+                PaymentStatus::Finalized
+            );
         }
     }
 }
@@ -103,8 +106,14 @@ async fn a_distant_deadline_does_not_make_an_earlier_use_this_payment() {
         expires_at_ms: now_ms - 3_601_000 + WINDOW_MS,
         ..build_body()
     };
-    network.finalize_transfers(&[sign_body(&network, &earlier)]).await;
-    let result = look_up_payment(&start_client(&network), &build_payment([1; 16], now_ms, None)).await;
+    network
+        .finalize_transfers(&[sign_body(&network, &earlier)])
+        .await;
+    let result = look_up_payment(
+        &start_client(&network),
+        &build_payment([1; 16], now_ms, None),
+    )
+    .await;
     assert_eq!(result.status, PaymentStatus::PaidBeforeDate);
 }
 

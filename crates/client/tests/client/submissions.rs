@@ -203,8 +203,12 @@ async fn the_receipt_of_a_skipped_body_proves_neither_its_effect_nor_a_conflict(
 async fn a_paid_transfer_with_a_later_date_is_a_duplicate() {
     let network = MockNetwork::start_in_past(4, 3_600_000).await;
     let client = start_client(&network);
-    let [paid, repeat] = [3_600_000, 0]
-        .map(|age_ms| sign_body(&network, &build_dated_body([1; 16], get_unix_time_ms() - age_ms)));
+    let [paid, repeat] = [3_600_000, 0].map(|age_ms| {
+        sign_body(
+            &network,
+            &build_dated_body([1; 16], get_unix_time_ms() - age_ms),
+        )
+    });
     let original = expect_finality(client.submit_transfer(paid.clone()).await);
     let lookup = client.look_up_transfer(&repeat).await;
     assert!(matches!(lookup, Ok(Lookup::OtherUse { .. })), "{lookup:?}");

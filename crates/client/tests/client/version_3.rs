@@ -225,3 +225,99 @@ async fn nothing_is_signed_below_version_3() {
     );
     assert_eq!(network.count_submissions(0), (0, 0));
 }
+
+#[tokio::test]
+async fn a_check_that_starts_in_an_outage_ends_in_a_receipt() {
+    let (network, _) = start_with_forgotten_id().await;
+    for (byte, behavior) in (2..).zip([
+        Behavior::Honest,
+        Behavior::Unavailable,
+        Behavior::WithheldProofs,
+    ]) {
+        let client = start_client_with(&network, |config| {
+            config.read_timeout = Duration::from_millis(100)
+        });
+        network.set_halted(true);
+        (0..4).for_each(|index| network.set_behavior(index, behavior));
+        let body = build_dated_body([byte; 16], get_unix_time_ms());
+        let submission = client.submit_body(&body, get_secret_key(&network));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|index| network.set_behavior(index, Behavior::Honest));
+        network.set_halted(false);
+        expect_finality(submission.await);
+    }
+}
+
+#[tokio::test]
+async fn each_withheld_transfer_ends_at_its_own_timeout() {
+    let (network, _) = start_with_forgotten_id().await;
+    network.set_halted(true);
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::Silent));
+    tokio::time::pause();
+    let client = start_client_with(&network, |config| {
+        config.submit_timeout = Duration::from_secs(10);
+        config.read_timeout = Duration::from_secs(600);
+    });
+    let measure_duration_s = async |delay_s: u8| {
+        tokio::time::sleep(Duration::from_secs(delay_s.into())).await;
+        let (body, started_at) = (
+            build_dated_body([delay_s; 16], get_unix_time_ms()),
+            tokio::time::Instant::now(),
+        );
+        let result = client.submit_body(&body, get_secret_key(&network)).await;
+        assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+        started_at.elapsed().as_secs()
+    };
+    let durations_s = tokio::join!(
+        measure_duration_s(0),
+        measure_duration_s(2),
+        measure_duration_s(9)
+    );
+    assert_eq!(durations_s, (10, 10, 10));
+}
+
+#[tokio::test]
+async fn a_post_dated_uuid_v7_that_was_paid_early_is_not_sent_with_a_deadline_before_its_time() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 10 * WINDOW_MS).await;
+    let (id, now_ms) = (
+        make_dated_id(get_unix_time_ms() + WINDOW_MS / 10, "early"),
+        get_unix_time_ms(),
+    );
+    network
+        .finalize_transfers(&[sign_body(
+            &network,
+            &build_dated_body(id, now_ms - 10 * WINDOW_MS),
+        )])
+        .await;
+    network.set_lag_ms(0).await;
+    let body = TransferBody {
+        id,
+        expires_at_ms: now_ms + 60_000,
+        ..build_body()
+    };
+    expect_finality(
+        start_client(&network)
+            .submit_body(&body, get_secret_key(&network))
+            .await,
+    );
+    assert_eq!(network.list_id_uses().len(), 1);
+}
+
+/// A limit: nothing checks a dated id in its range until its member has migrated.
+#[tokio::test]
+#[should_panic = "the id is paid again"]
+async fn a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid_again() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 2 * WINDOW_MS).await;
+    let body = build_body();
+    let early = build_dated_body(body.id, get_unix_time_ms() - 2 * WINDOW_MS);
+    network
+        .finalize_transfers(&[sign_body(&network, &early)])
+        .await;
+    network.set_lag_ms(0).await;
+    expect_finality(
+        start_client(&network)
+            .submit_body(&body, get_secret_key(&network))
+            .await,
+    );
+    assert!(network.list_id_uses().len() == 1, "the id is paid again");
+}
