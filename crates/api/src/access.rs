@@ -145,9 +145,14 @@ impl Roles {
         Err(self.build_refusal("this endpoint", audience.get_description()))
     }
 
+    /// Returns whether the client has the role of `member`.
+    pub fn can_act_for(self, member: MemberId) -> bool {
+        [Some(MemberScope::All), Some(MemberScope::One(member))].contains(&self.member)
+    }
+
     /// Fails unless the client may submit transfers of the debtor `member`.
     pub fn check_submit_access(self, member: MemberId) -> Result<(), ApiError> {
-        if [Some(MemberScope::All), Some(MemberScope::One(member))].contains(&self.member) {
+        if self.can_act_for(member) {
             return Ok(());
         }
         let action = format!("access to the transfers of member {member}");

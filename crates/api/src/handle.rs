@@ -17,6 +17,7 @@ use crate::metrics::Metrics;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingTable;
+use crate::usage::{UsageMetrics, UsageTracker};
 use crate::{Backend, Limits};
 
 /// The runtime's handle to the API. Cheap to clone, and usable from any thread.
@@ -49,6 +50,7 @@ impl Api {
         let state = State {
             chain: Chain::new(reader.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
+            usage: Arc::new(UsageTracker::new(reader.clone())),
             proof_cache: Default::default(),
             skipped_repeats: Default::default(),
             finality_maximum: Default::default(),
@@ -74,6 +76,7 @@ impl Api {
     /// Registers the `delmora_api_*` metrics. `registry` must have no prefix.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.state.metrics.register_metrics(registry);
+        registry.register_collector(Box::new(UsageMetrics(self.state.usage.clone())));
     }
 
     /// Records the undecided transfers of the WAL as pending and charges them, without submitting them.
@@ -135,8 +138,11 @@ impl Api {
         if block.link.slot != self.state.chain.get_finalized_slot().next() {
             self.state.pending.require_lookups();
         }
-        self.state.skipped_repeats.record_block(&block);
         let tip = self.state.reader.get_chain_state();
+        if tip.get_absence_rules().is_none() {
+            self.state.skipped_repeats.record_block(&block);
+        }
+        self.state.usage.record_block(&block);
         self.state.pending.resolve_block(&block, &tip, |max_wait| {
             let summary = self.summarize_block(&block, max_wait);
             self.state.chain.append_block(block.clone(), summary);

@@ -29,6 +29,7 @@ mod state;
 mod statement_stream;
 mod tls;
 mod transfers;
+mod usage;
 
 pub use backend::{Attester, Backend, BackendError, ChainReader, HealthReporter, Submitter};
 pub use chain::CACHED_BLOCK_BYTES;

@@ -18,6 +18,7 @@ use crate::record_throttle::RecordThrottle;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingTable;
 use crate::transfers::skipped_repeats::SkippedRepeats;
+use crate::usage::UsageTracker;
 use crate::{Attester, ChainReader, HealthReporter, Limits};
 
 pub(crate) struct State {
@@ -35,6 +36,7 @@ pub(crate) struct State {
     pub admitter: Option<Arc<Admitter>>,
     pub record_throttle: RecordThrottle,
     pub finality_maximum: Mutex<FinalityMaximum>,
+    pub usage: Arc<UsageTracker>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     /// Aborts the streams. It is cancelled at shutdown and at retirement, after which no slot follows.

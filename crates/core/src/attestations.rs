@@ -34,10 +34,34 @@ impl OwnRequest {
     }
 }
 
+struct QueuedAssertion {
+    assertion: Assertion,
+    deadline_ms: u64,
+    /// The latest end of its absences' attempts, if it has any.
+    end_ms: Option<u64>,
+}
+
+impl QueuedAssertion {
+    /// The requester may have finalized a slot a moment before this validator, whose check would
+    /// then fail. A quorum cannot spare its signature.
+    fn is_checkable(&self, context: &Context) -> bool {
+        match self.assertion {
+            Assertion::Outcomes { slot, .. } => slot <= context.chain.get_finalized(),
+            Assertion::Absences(_) => {
+                let next_start_ms = context.chain.state.get_next_start_ms();
+                // One that is further ahead is refused at once, so that it delays no later one.
+                let waiting_ms = next_start_ms..next_start_ms + ASSERTION_QUEUE_TIMEOUT_MS;
+                self.end_ms
+                    .is_none_or(|end_ms| !waiting_ms.contains(&end_ms))
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 struct Requester {
-    /// Assertions with their deadlines, oldest first.
-    queue: VecDeque<(Assertion, u64)>,
+    /// Oldest first.
+    queue: VecDeque<QueuedAssertion>,
     /// The fair queueing time at which its next check starts.
     virtual_time_ms: u64,
 }
@@ -210,10 +234,17 @@ impl CheckQueue {
         if queue.len() == max_length {
             queue.pop_front();
         }
-        queue.push_back((
+        let end_ms = match &assertion {
+            Assertion::Absences(claims) => (claims.iter())
+                .filter_map(|claim| context.chain.state.find_end_ms(claim))
+                .max(),
+            Assertion::Outcomes { .. } => None,
+        };
+        queue.push_back(QueuedAssertion {
             assertion,
-            context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS,
-        ));
+            deadline_ms: context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS,
+            end_ms,
+        });
     }
 
     /// Ends the running check, and returns its requester.
@@ -241,13 +272,10 @@ impl CheckQueue {
             return;
         }
         self.requesters.retain(|_, requester| {
-            requester
-                .queue
-                .retain(|(_, deadline_ms)| *deadline_ms > now_ms);
+            requester.queue.retain(|queued| queued.deadline_ms > now_ms);
             !requester.queue.is_empty() || requester.virtual_time_ms > self.virtual_time_ms
         });
-        // The requester may have finalized a slot a moment before this validator.
-        let is_checkable = |(assertion, _): &(Assertion, u64)| !matches!(assertion, Assertion::Outcomes { slot, .. } if *slot > context.chain.get_finalized());
+        let is_checkable = |queued: &QueuedAssertion| queued.is_checkable(context);
         let waiting = (self.requesters.iter_mut())
             .filter(|(_, requester)| requester.queue.front().is_some_and(is_checkable));
         if let Some((&index, requester)) =
@@ -255,7 +283,7 @@ impl CheckQueue {
             && (outbox.timers)
                 .poll_deadline(Timer::Attestation, self.next_check_ms, context.now)
                 .is_ready()
-            && let Some((assertion, _)) = requester.queue.pop_front()
+            && let Some(QueuedAssertion { assertion, .. }) = requester.queue.pop_front()
         {
             self.virtual_time_ms = self.virtual_time_ms.max(requester.virtual_time_ms);
             self.running_check = Some(RunningCheck {

@@ -168,7 +168,10 @@ impl Job {
 /// Checks all signatures at once. If that fails, it finds only the first invalid batch of each group,
 /// which is enough to ban its origin.
 fn verify_groups(groups: &[Vec<Batch>], mut committees: Vec<Arc<Committee>>) -> Vec<BatchVerdict> {
-    committees.dedup_by(|later, earlier| later.get_members() == earlier.get_members());
+    committees.dedup_by(|later, earlier| {
+        later.get_members() == earlier.get_members()
+            && later.get_protocol_version() == earlier.get_protocol_version()
+    });
     let verifier = &committees[0].verifier;
     let try_later_members = |batch: &Batch| {
         let transfers: Vec<_> = batch.iter().collect();

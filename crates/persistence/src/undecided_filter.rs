@@ -5,7 +5,7 @@ use std::mem;
 
 use delmora_core::RETENTION_SLOTS;
 use delmora_storage::LedgerReader;
-use delmora_types::{AbsenceClaim, Hash, Outcome, Slot, Transfer};
+use delmora_types::{Hash, Slot, Transfer};
 
 /// The index reads the entries of this many keys in parallel.
 const LOOKUP_GROUP_KEY_COUNT: usize = 4_096;
@@ -53,15 +53,13 @@ impl UndecidedFilter {
     /// does, since a block extends or replaces the entry.
     pub fn take_undecided(&mut self) -> Vec<Transfer> {
         let (state, mut undecided) = (self.reader.get_state(), Vec::new());
-        let parameters = state.get_configuration().get_parameters();
         for group in mem::take(&mut self.unchecked).chunks(LOOKUP_GROUP_KEY_COUNT) {
             let keys = Vec::from_iter(group.iter().map(|item| item.as_ref().get_key()));
             let entries = self.reader.look_up_transfers(&keys);
             for (index, transfer) in group.iter().enumerate() {
                 let is_decided = match &entries {
                     Ok(entries) => entries[index].is_some_and(|entry| {
-                        Some(entry.retain_until_ms)
-                            >= AbsenceClaim::from(transfer.as_ref()).get_deadline_ms(parameters)
+                        Some(entry.retain_until_ms) >= state.find_end_ms(&transfer.as_ref().into())
                     }),
                     Err(_) => (self.decided_bodies)
                         .get_or_insert_with(|| read_decided_bodies(&self.reader, self.logged_slot))
@@ -89,8 +87,7 @@ fn read_decided_bodies(reader: &LedgerReader, logged_slot: Slot) -> HashSet<Body
         }
         if let Ok(finalized) = reader.read_block(slot) {
             let outcomes = finalized.block.iter_body_hashes().zip(&finalized.outcomes);
-            let decided = outcomes
-                .filter(|(_, outcome)| **outcome == Outcome::Applied || outcome.is_repeat());
+            let decided = outcomes.filter(|(_, outcome)| outcome.uses_id() || outcome.is_repeat());
             bodies.extend(decided.map(|(body_hash, _)| to_body_id(body_hash)));
         }
     }

@@ -31,6 +31,11 @@ impl AbsenceClaim {
     /// Stands for every attempt of a dated id: its range has ended, and it was never used (I5).
     pub const WHOLE_ID: u64 = u64::MAX - 1;
 
+    /// Returns whether this claim is about one attempt, and not about an unknown one or the whole id.
+    pub fn has_expiry(&self) -> bool {
+        ![Self::UNKNOWN_EXPIRY, Self::WHOLE_ID].contains(&self.expires_at_ms)
+    }
+
     /// Returns the deadline of such a body. Protocol version 1 derives none from the id.
     pub fn get_deadline_ms(&self, parameters: &Parameters) -> Option<u64> {
         match parameters.deduplication_window_ms {

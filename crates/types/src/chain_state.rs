@@ -15,10 +15,11 @@ use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
 use crate::{
-    AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, Error, ExecutionRecord,
-    ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header, HistoryQuery, IdRules,
-    IdentityState, IndexEntry, IndexUpdate, LeaderSchedule, MemberId, Outcome, PermanentLog,
-    PermanentRecord, Result, Slot, SlotCommitment, StatementHead, StatementTree, codec,
+    AbsenceClaim, AbsenceRules, Block, ChainLink, CommitCertificate, Configuration, Error,
+    ExecutionRecord, ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header,
+    HistoryQuery, IdRules, IdentityState, IndexEntry, IndexUpdate, LeaderSchedule, MemberId,
+    Outcome, PermanentLog, PermanentRecord, Result, Slot, SlotCommitment, StatementHead,
+    StatementTree, codec,
 };
 
 /// The stored and transferred form of a [`ChainState`].
@@ -330,31 +331,45 @@ impl ChainState {
         self.get_start_ms(1)
     }
 
+    /// The rules for absences, or `None` unless the next slot runs protocol version 4.
+    pub fn get_absence_rules(&self) -> Option<AbsenceRules<'_>> {
+        let window_ms = (self.get_configuration().get_parameters()).get_deduplication_window_ms();
+        Some(AbsenceRules::new(
+            self.get_identity()?,
+            self.get_next_start_ms(),
+            window_ms,
+        ))
+    }
+
+    /// Returns the time after which no block applies a body of `claim`.
+    pub fn find_end_ms(&self, claim: &AbsenceClaim) -> Option<u64> {
+        match self.get_absence_rules() {
+            Some(rules) => rules.find_end_ms(claim),
+            None => claim.get_deadline_ms(self.get_configuration().get_parameters()),
+        }
+    }
+
     /// Returns the query that decides `claim`, if no later block can apply its transfer.
     pub fn find_history_query(&self, claim: &AbsenceClaim) -> Option<HistoryQuery> {
-        let (key, parameters) = (claim.key, self.get_configuration().get_parameters());
-        let deadline_ms = claim.get_deadline_ms(parameters)?;
-        let range_ms = key.get_range_ms(parameters.get_deduplication_window_ms());
-        let dated = (self.get_identity().zip(range_ms))
-            .filter(|_| claim.expires_at_ms != AbsenceClaim::UNKNOWN_EXPIRY);
-        if claim.expires_at_ms == AbsenceClaim::WHOLE_ID {
-            // Version 3 could pay a UUIDv7 outside its range, where only an import makes it known.
-            let (identity, range_ms) = dated.as_ref()?;
-            if *range_ms.start() <= identity.switch_ms
-                && !identity.get_member(key.debtor_member).is_migrated
-                && !WindowMutation::AttestUnmigratedId.is_enabled()
-            {
-                return None;
-            }
+        if let Some(rules) = self.get_absence_rules() {
+            return rules.plan_check(claim).map(|check| check.query);
         }
-        let last_ms = dated.map_or(deadline_ms, |(_, range_ms)| {
-            deadline_ms.min(*range_ms.end())
-        });
-        (last_ms < self.get_next_start_ms() || WindowMutation::AttestBeforeDeadline.is_enabled())
-            .then_some(HistoryQuery {
-                key,
-                deadline_ms: Some(deadline_ms),
-            })
+        let deadline_ms =
+            (self.find_end_ms(claim)).filter(|_| claim.expires_at_ms != AbsenceClaim::WHOLE_ID)?;
+        (deadline_ms < self.get_next_start_ms()
+            || WindowMutation::AttestBeforeDeadline.is_enabled())
+        .then_some(HistoryQuery {
+            key: claim.key,
+            deadline_ms: Some(deadline_ms),
+        })
+    }
+
+    /// Like [`Self::find_history_query`], but `None` also if the index alone decides `claim`.
+    pub fn find_required_query(&self, claim: &AbsenceClaim) -> Option<HistoryQuery> {
+        match self.get_absence_rules() {
+            Some(rules) => rules.plan_check(claim)?.get_history_query(),
+            None => self.find_history_query(claim),
+        }
     }
 
     /// Returns the start of the slot `distance` after the last. `distance` is 1 to `window`.

@@ -3,6 +3,7 @@
 //! Each type has one binary encoding. Its borsh implementation reads and writes the big-endian
 //! layout of `docs/encodings.md`, so peer messages, WAL records and the public API agree.
 
+mod absence_rules;
 pub mod api;
 mod attestation;
 mod batch;
@@ -52,6 +53,7 @@ mod statement;
 mod transfer;
 mod verifier;
 
+pub use absence_rules::{AbsenceCheck, AbsenceRules};
 pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
 pub use batch::Batch;
 pub use block::{Block, Header, Manifest};

@@ -12,6 +12,7 @@ mod response_body;
 mod statement;
 mod status_page;
 mod submit;
+mod usage;
 
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AuditorOrOperator, routes!(blocks::stream_summaries)),
         (AnyRole, routes!(blocks::get_chain_proof)),
         (AnyRole, routes!(blocks::find_slot)),
+        (AnyRole, routes!(usage::get_identity_usage)),
         (AnyRole, routes!(health::get_status)),
         (AnyRole, routes!(health::get_genesis)),
         (AnyRole, routes!(configuration::get_configuration)),

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use delmora_types::api::TransferStatus;
 use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
 
 use super::answer::Answer;
@@ -33,7 +32,10 @@ pub(super) async fn attach_absences(
                 .await
                 .map(|certificates| {
                     for ((index, claim), certificate) in part.iter().zip(certificates) {
-                        answers[*index] = Answer::new(claim.key, TransferStatus::Expired);
+                        answers[*index] = Answer::from_absence(
+                            claim.key,
+                            claim.expires_at_ms == AbsenceClaim::WHOLE_ID,
+                        );
                         answers[*index].result.absence = Some(certificate);
                     }
                 });
@@ -83,9 +85,7 @@ async fn certify_absences(
     // A peer signs only after it has finalized the slot that passed the deadline.
     let parameters = configuration.get_parameters();
     let margin_ms = 2 * parameters.slot_interval_ms;
-    let deadlines_ms = claims
-        .iter()
-        .filter_map(|claim| claim.get_deadline_ms(parameters));
+    let deadlines_ms = claims.iter().filter_map(|claim| tip.find_end_ms(claim));
     if deadlines_ms.max() >= tip.get_next_start_ms().checked_sub(margin_ms) {
         let next_slot = state.chain.wait_for_slot(tip.get_link().slot.next());
         let _ = tokio::time::timeout(Duration::from_millis(margin_ms), next_slot).await;
@@ -94,7 +94,7 @@ async fn certify_absences(
     let queries = Vec::from_iter(
         claims
             .iter()
-            .filter_map(|claim| tip.find_history_query(claim)),
+            .filter_map(|claim| tip.find_required_query(claim)),
     );
     let client = &caller.connection.client;
     let (class, batcher) = match state.reader.can_answer_from_live_tables(&queries) {

@@ -151,7 +151,7 @@ impl Admitter {
             tip.get_configuration().get_number() == 0 || verifier.verify_batch(&[], transfers)
         });
         let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
-        (self.pending).restore_transfers(transfers, &revoked, now_ms, &receiver.shared());
+        (self.pending).restore_transfers(&tip, transfers, &revoked, now_ms, &receiver.shared());
     }
 
     /// The search for a bad signature costs up to ten times more than a verification. So a request
@@ -206,14 +206,13 @@ impl Admitter {
     /// Decides what needs no signature check. It charges no quota.
     fn screen_candidates<'a>(&self, tip: &ChainState, queued: &'a QueuedCandidates) -> Chunk<'a> {
         let (candidates, is_late) = (&queued.candidates, queued.deadline <= Instant::now());
-        let parameters = tip.get_configuration().get_parameters();
         // The chain's time stands still in a halt.
         let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
         let mut admissions = Vec::with_capacity(candidates.len());
         let mut unverified = Vec::with_capacity(candidates.len());
         for (index, candidate) in candidates.iter().enumerate() {
             let add_unverified = |transfer: &'a Transfer| {
-                let identity = TransferIdentity::new(transfer, parameters);
+                let identity = TransferIdentity::new(transfer, tip);
                 unverified.push(Unverified {
                     index,
                     transfer: transfer.as_ref(),
@@ -323,8 +322,7 @@ impl Admitter {
     ) -> Result<Vec<bool>, BackendError> {
         let keys: Vec<_> = entries.iter().map(|entry| entry.identity.key).collect();
         let lookups = self.reader.look_up_transfers(&keys)?;
-        let next_start_ms = self.reader.get_chain_state().get_next_start_ms();
-        Ok(self.pending.apply_lookups(entries, lookups, next_start_ms))
+        Ok((self.pending).apply_lookups(entries, lookups, &self.reader.get_chain_state()))
     }
 
     /// Looks up the inserted entries and returns the indices of the decisions that need a block.

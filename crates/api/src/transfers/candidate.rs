@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use delmora_types::api::{MalformedTransfer, TransferResult, TransferStatus};
-use delmora_types::{ChainState, Transfer, TransferKey};
+use delmora_types::{ChainState, Outcome, Transfer, TransferKey, TransferRef};
 
 use super::answer::Answer;
 use super::pending::Decision;
@@ -21,6 +21,8 @@ pub(super) enum Admission {
     Malformed(Box<MalformedTransfer>),
     /// It is not valid now, with the reason, but its key may have taken effect.
     Refused(TransferKey, Box<str>),
+    /// A block would give it this outcome of [`Answer::from_refusal`], unless its key is used.
+    Ineligible(TransferKey, Outcome),
 }
 
 impl Admission {
@@ -70,6 +72,9 @@ impl Admission {
             Self::Refused(key, reason) => Answer::new(key, TransferStatus::Rejected)
                 .with_reason(reason)
                 .into_provisional(),
+            Self::Ineligible(key, outcome) => Answer::from_refusal(key, outcome)
+                .expect("the outcome is a refusal")
+                .into_provisional(),
             Self::Malformed(malformed) => Answer::from(TransferResult {
                 debtor_member: malformed.debtor_member,
                 id: malformed.id,
@@ -99,4 +104,12 @@ impl Admissions {
         (self.items.iter())
             .any(|item| matches!(item, Admission::Overloaded(_, Overload::Verification)))
     }
+}
+
+/// Iterates over the well-formed `candidates` with their indices.
+pub(super) fn iter_transfers(
+    candidates: &[Candidate],
+) -> impl Iterator<Item = (usize, TransferRef<'_>)> {
+    (candidates.iter().enumerate())
+        .filter_map(|(index, candidate)| Some((index, candidate.as_ref().ok()?.as_ref())))
 }

@@ -1,15 +1,16 @@
-//! The results of lookups by key. An applied transfer is never `unknown` or `expired` (R7).
+//! The results of lookups by key. A used id is never `unknown` or `expired` (R7).
 
+use delmora_types::AbsenceClaim;
 use delmora_types::api::TransferResult;
-use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Pending, Unknown};
-use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry};
+use delmora_types::api::TransferStatus::{Indeterminate, Pending, Unknown};
 use tokio::time::{Instant, timeout_at};
 
-use super::absences::{attach_absences, attach_optional_absences};
-use super::answer::{ANSWER_BYTES, Answer, can_be_second_use};
+use super::absences::attach_absences;
+use super::answer::{ANSWER_BYTES, Answer};
+use super::id_state::{IdState, find_id_states};
 use super::pending_transfer::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
-use super::search::{search_history, search_index};
+use super::version_3;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
@@ -27,125 +28,41 @@ pub(crate) async fn look_up_claims(
         (caller.connection.roles).check_read_access(claim.key.debtor_member)?;
     }
     (caller.reservation).add_bytes(claims.len() * ANSWER_BYTES, Priority::Admission)?;
+    if state.reader.get_chain_state().get_absence_rules().is_none() {
+        return version_3::lookup::look_up_claims(state, caller, claims, has_receipts).await;
+    }
     // A transfer moves from the table to the index to the history, which are read in that order.
-    let keys = Vec::from_iter(claims.iter().map(|claim| claim.key));
-    let persistences = state.pending.find_keys(&keys);
-    let entries = search_index(state, caller, keys).await?;
-    let (tip, finalized_slot) = (
-        state.reader.get_chain_state(),
-        state.chain.get_finalized_slot(),
-    );
-
+    let persistences =
+        (state.pending).find_keys(&Vec::from_iter(claims.iter().map(|claim| claim.key)));
+    let id_states = find_id_states(state, caller, claims, Instant::now()).await?;
+    let finalized_slot = state.chain.get_finalized_slot();
     let persistence_deadline = Instant::now() + PERSISTENCE_TIMEOUT;
-    let (mut answers, mut query_indices, mut queries) = (Vec::new(), Vec::new(), Vec::new());
-    for ((claim, entry), persistence) in
-        claims.iter().zip(entries.iter().copied()).zip(persistences)
-    {
-        let published = entry.filter(|entry| entry.slot <= finalized_slot);
-        let mut answer = match published {
-            Some(entry) => Answer::new(claim.key, Finalized).with_slot(entry.slot),
-            None => Answer::new(claim.key, Unknown),
-        };
-        // An entry that ends before the deadline is an earlier use, after which the claim can be pending.
-        if published.is_none_or(|entry| is_earlier_use(&entry, find_deadline_ms(&tip, claim)))
-            && let Some(persistence) = persistence
-            && let Ok(Ok(())) = timeout_at(persistence_deadline, persistence).await
-        {
-            answer = Answer::new(claim.key, Pending);
-        }
-        // The pending body is another one if the claim is past its deadline.
-        if answer.result.status != Pending || tip.find_history_query(claim).is_some() {
-            queries.extend(plan_queries(&tip, claim, entry).into_iter().flatten());
-            query_indices.resize(queries.len(), answers.len());
-        }
-        answers.push(answer);
-    }
-
-    let live_entries = Vec::from_iter(query_indices.iter().map(|index| entries[*index]));
-    let findings = search_history(state, caller, &queries, &live_entries, Instant::now()).await?;
-    let (mut absences, mut searched_uses) = (Vec::new(), Vec::new());
-    for (index, finding) in query_indices.into_iter().zip(findings) {
-        let (claim, answer) = (claims[index], &mut answers[index]);
-        let deadline_ms = find_deadline_ms(&tip, &claim);
-        let has_later_use = answer.result.status == Finalized
-            && entries[index].is_some_and(|entry| !is_earlier_use(&entry, deadline_ms));
-        match finding {
-            Ok(Some(entry)) => *answer = Answer::new(claim.key, Finalized).with_slot(entry.slot),
-            Ok(None) if deadline_ms.is_some() && !has_later_use => {
-                *answer = Answer::new(claim.key, Expired);
-                absences.extend(has_receipts.then_some((index, claim)));
+    let (mut answers, mut absences) = (Vec::new(), Vec::new());
+    for ((claim, id_state), persistence) in claims.iter().zip(id_states).zip(persistences) {
+        let key = claim.key;
+        answers.push(match id_state {
+            IdState::Used(entry) if entry.slot <= finalized_slot => {
+                Answer::from_entry(key, None, entry)
             }
-            Err(reason) if deadline_ms.is_some() || answer.result.status == Unknown => {
-                *answer = Answer::new(claim.key, Indeterminate).with_reason(reason);
+            IdState::Absent { is_whole_id } => {
+                let answer = Answer::from_absence(key, is_whole_id);
+                absences.extend(has_receipts.then(|| (answers.len(), answer.select_claim(*claim))));
+                answer
             }
-            _ => {}
-        }
-        if deadline_ms.is_some() && answer.result.status == Finalized {
-            searched_uses.push((index, claim));
-        }
-    }
-    attach_receipts(
-        state,
-        caller,
-        &mut answers,
-        has_receipts.then_some(WorkClass::Receipt),
-    )
-    .await?;
-    attach_absences(state, caller, &mut answers, &absences).await?;
-    let parameters = tip.get_configuration().get_parameters();
-    searched_uses.retain(|(index, claim)| {
-        let receipt = answers[*index].result.receipt.as_ref();
-        receipt.is_some_and(|receipt| !receipt.precedes_deadline(*claim, parameters))
-    });
-    attach_optional_absences(state, caller, &mut answers, &searched_uses).await;
-    Ok(answers.into_iter().map(|answer| answer.result).collect())
-}
-
-/// Returns the deadline of `claim`, or `None` in a lookup without one.
-fn find_deadline_ms(tip: &ChainState, claim: &AbsenceClaim) -> Option<u64> {
-    (claim.get_deadline_ms(tip.get_configuration().get_parameters()))
-        .filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
-}
-
-fn is_earlier_use(entry: &IndexEntry, deadline_ms: Option<u64>) -> bool {
-    Some(entry.retain_until_ms) < deadline_ms
-}
-
-/// Returns what to ask the history about `claim`, for which the index has `entry`.
-fn plan_queries(
-    tip: &ChainState,
-    claim: &AbsenceClaim,
-    entry: Option<IndexEntry>,
-) -> [Option<HistoryQuery>; 2] {
-    let (key, parameters) = (claim.key, tip.get_configuration().get_parameters());
-    if let Some(deadline_ms) = find_deadline_ms(tip, claim) {
-        let window_ms = parameters.get_deduplication_window_ms();
-        let is_answered = entry.is_some_and(|entry| {
-            !is_earlier_use(&entry, Some(deadline_ms))
-                && !can_be_second_use(&entry, deadline_ms, window_ms)
+            _ if let Some(persistence) = persistence
+                && let Ok(Ok(())) = timeout_at(persistence_deadline, persistence).await =>
+            {
+                Answer::new(key, Pending)
+            }
+            IdState::Indeterminate(reason) => Answer::new(key, Indeterminate).with_reason(reason),
+            IdState::Used(_) | IdState::Open => Answer::new(key, Unknown),
         });
-        return [tip.find_history_query(claim).filter(|_| !is_answered), None];
     }
-    if entry.is_some() || !can_have_left_index(tip) {
-        return [None; 2];
-    }
-    // The time in a UUIDv7 suggests where to look, although the transfer may have had an expiry.
-    let implied_claim = AbsenceClaim {
-        key,
-        expires_at_ms: 0,
-    };
-    [
-        Some(HistoryQuery {
-            key,
-            deadline_ms: None,
-        }),
-        tip.find_history_query(&implied_claim),
-    ]
-}
-
-/// The time in a UUIDv7 is no bound: with an expiry, its transfer can take effect long before.
-fn can_have_left_index(tip: &ChainState) -> bool {
-    let parameters = tip.get_configuration().get_parameters();
-    let age_ms = tip.get_next_start_ms().abs_diff(parameters.genesis_time_ms);
-    (parameters.deduplication_window_ms).is_some_and(|window_ms| age_ms > window_ms)
+    let class = has_receipts.then_some(WorkClass::Receipt);
+    attach_receipts(state, caller, &mut answers, class).await?;
+    answers
+        .iter_mut()
+        .for_each(|answer| answer.compare_bodies(None));
+    attach_absences(state, caller, &mut answers, &absences).await?;
+    Ok(answers.into_iter().map(|answer| answer.result).collect())
 }

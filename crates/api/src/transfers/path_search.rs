@@ -6,9 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
-use delmora_types::{
-    FinalizedBlock, Outcome, ReceiptBuilder, ReceiptPaths, Slot, Transfer, TransferKey,
-};
+use delmora_types::{FinalizedBlock, ReceiptBuilder, ReceiptPaths, Slot, Transfer, TransferKey};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -55,7 +53,7 @@ impl PathSearch {
         };
         let (indexes, transfers): (Vec<_>, Vec<_>) = (finalized.iter_outcomes().enumerate())
             .filter(|(_, (transfer, outcome))| {
-                *outcome == Outcome::Applied && keys.contains(&transfer.get_key())
+                outcome.uses_id() && keys.contains(&transfer.get_key())
             })
             .take(keys.len())
             .map(|(index, (transfer, _))| (index, transfer))

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use delmora_execution::get_validity_ms;
 use delmora_types::{
     ChainState, Configuration, FinalizedBlock, IndexEntry, MemberId, Outcome, ReceiptBuilder,
     Transfer, TransferKey,
@@ -106,6 +107,7 @@ impl PendingTable {
     /// all but those with an index in `revoked`.
     pub(super) fn restore_transfers(
         &self,
+        tip: &ChainState,
         transfers: &[Transfer],
         revoked: &[usize],
         now_ms: u64,
@@ -113,15 +115,11 @@ impl PendingTable {
     ) {
         self.update_table(|inner| {
             for (index, transfer) in transfers.iter().enumerate() {
-                let identity =
-                    TransferIdentity::new(transfer, inner.configuration.get_parameters());
+                let identity = TransferIdentity::new(transfer, tip);
                 (inner.quota).charge_bytes(identity.key.debtor_member, identity.byte_size);
                 // The origin may drop it (D10), so a resubmission must not wait for this entry.
-                let window_ms = inner
-                    .configuration
-                    .get_parameters()
-                    .get_deduplication_window_ms();
-                let is_early = identity.deadline_ms > now_ms + window_ms;
+                let is_early = get_validity_ms(tip.get_id_rules(), transfer.as_ref())
+                    .is_some_and(|validity_ms| *validity_ms.start() > now_ms);
                 if !is_early && revoked.binary_search(&index).is_err() {
                     inner.insert_entry(identity, persistence.clone());
                 }
@@ -155,13 +153,14 @@ impl PendingTable {
 
     /// Resolves the inserted entries that need no block, and returns for each whether it remains.
     ///
-    /// `next_start_ms` must be read after `lookups`, because the index drops entries by that time.
+    /// `tip` must be read after `lookups`, because the index drops entries by its time.
     pub(super) fn apply_lookups(
         &self,
         entries: &[&Arc<PendingTransfer>],
         lookups: Vec<Option<IndexEntry>>,
-        next_start_ms: u64,
+        tip: &ChainState,
     ) -> Vec<bool> {
+        let (next_start_ms, rules) = (tip.get_next_start_ms(), tip.get_absence_rules());
         self.update_table(|inner| {
             let apply = |(entry, lookup): (&&Arc<PendingTransfer>, Option<IndexEntry>)| {
                 let TransferIdentity {
@@ -175,6 +174,11 @@ impl PendingTable {
                 let window_ms =
                     (inner.configuration.get_parameters()).get_deduplication_window_ms();
                 let applied = lookup.filter(|applied| {
+                    if let Some(rules) = rules {
+                        // A block ends the migration even if another body has used the marker's id.
+                        let needs_block = entry.identity.ends_migration && !rules.is_migrated(&key);
+                        return !is_past_deadline && !needs_block && rules.is_entry_live(applied);
+                    }
                     applied.retain_until_ms >= deadline_ms
                         && (!is_past_deadline
                             || applied.classify_repeat(&fingerprints) == Outcome::Duplicate
@@ -186,7 +190,7 @@ impl PendingTable {
                 for entry in inner.remove_entries(key, |other| Arc::ptr_eq(other, entry)) {
                     match applied {
                         Some(applied) => {
-                            entry.set_answer(Answer::from_entry(key, &fingerprints, applied))
+                            entry.set_answer(Answer::from_entry(key, Some(&fingerprints), applied))
                         }
                         None => entry.set_past_deadline(),
                     }
@@ -241,7 +245,7 @@ impl PendingTable {
         let now = Instant::now();
         let get_wait = |entry: &PendingTransfer| now.saturating_duration_since(entry.admitted_at);
         let (matches, expired) = self.update_table(|inner| {
-            let matches = inner.remove_matches(finalized);
+            let matches = inner.remove_matches(finalized, tip);
             publish(
                 matches
                     .iter()

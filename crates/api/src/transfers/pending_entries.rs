@@ -14,12 +14,13 @@ use delmora_types::{
 use smallvec::SmallVec;
 use tokio::sync::SetOnce;
 
-use super::answer::Answer;
+use super::answer::{Answer, is_cancel};
 use super::pending_transfer::{DeadlineKey, PendingTransfer, Persistence, TransferIdentity};
 use super::quota::Quota;
 use crate::limits::Limits;
 
-/// Bounds the linear search among pending transfers that have one key and different bodies.
+/// Bounds the linear search among pending transfers that have one key and different bodies. Cancel
+/// markers have this limit to themselves, so that attempts cannot keep one out.
 const MAX_BODIES_PER_KEY: usize = 4;
 
 /// The pending transfers of one key, which nearly always has one.
@@ -40,16 +41,17 @@ pub(super) struct Match<'a> {
     pub index: usize,
     transfer: TransferRef<'a>,
     is_same_body: bool,
-    /// `None` if the block skipped the transfer as a repeat.
-    applied: Option<IndexEntry>,
+    is_same_payment: bool,
+    outcome: Outcome,
 }
 
 impl Match<'_> {
     pub fn build_answer(&self, slot: Slot, paths: ReceiptPaths) -> Answer {
-        let TransferIdentity {
-            key, fingerprints, ..
-        } = self.entry.identity;
-        let Some(applied) = self.applied else {
+        let key = self.entry.identity.key;
+        if let Some(answer) = Answer::from_refusal(key, self.outcome) {
+            return answer;
+        }
+        if self.outcome.is_repeat() {
             let reason = "the transfer that it repeats was not found";
             return Answer {
                 repeat: Some(Box::new((slot, paths))),
@@ -57,8 +59,9 @@ impl Match<'_> {
                     .with_reason(reason)
                     .into_provisional()
             };
-        };
-        let mut answer = Answer::from_entry(key, &fingerprints, applied);
+        }
+        let mut answer =
+            Answer::from_use(key, slot, is_cancel(self.transfer), self.is_same_payment);
         answer.result.transfer = (!self.is_same_body).then(|| self.transfer.to_transfer());
         Answer {
             paths: Some(paths),
@@ -81,8 +84,10 @@ impl EntrySet {
 
     pub fn has_capacity(&self, identity: &TransferIdentity) -> bool {
         let member = identity.key.debtor_member;
+        let entries = self.entries.get(&identity.key).into_iter().flatten();
+        let same_kind = entries.filter(|entry| entry.identity.is_cancel == identity.is_cancel);
         self.quota.has_capacity(member, identity.byte_size)
-            && self.entries.get(&identity.key).map_or(0, KeyEntries::len) < MAX_BODIES_PER_KEY
+            && same_kind.count() < MAX_BODIES_PER_KEY
     }
 
     pub fn find_entry(&self, identity: &TransferIdentity) -> Option<&Arc<PendingTransfer>> {
@@ -129,9 +134,14 @@ impl EntrySet {
         removed
     }
 
-    /// Another body with an applied key stays pending if it outlives the key's index entry. Its own
-    /// appearance in a block then extends that entry.
-    pub fn remove_matches<'a>(&mut self, finalized: &'a FinalizedBlock) -> Vec<Match<'a>> {
+    /// A use of the key decides all its bodies. In version 3, one that outlives the key's index entry
+    /// stays pending: its own appearance in a block then extends that entry.
+    pub fn remove_matches<'a>(
+        &mut self,
+        finalized: &'a FinalizedBlock,
+        tip: &ChainState,
+    ) -> Vec<Match<'a>> {
+        let is_version_3 = tip.get_absence_rules().is_none();
         let window_ms = self
             .configuration
             .get_parameters()
@@ -151,27 +161,31 @@ impl EntrySet {
                 .unwrap_or_else(|| Fingerprints::from_body_hash(transfer, body_hash));
             let is_same_body =
                 |entry: &Arc<PendingTransfer>| entry.identity.fingerprints == fingerprints;
-            let applied = (outcome == Outcome::Applied).then(|| IndexEntry {
-                slot: finalized.link.slot,
-                fingerprint: fingerprints.undated,
-                retain_until_ms: IndexEntry::compute_retention_ms(&key, timestamp_ms, window_ms),
-            });
-            // An `Expired` outcome decides nothing: a later slot can have an earlier timestamp.
-            let is_decided = |entry: &Arc<PendingTransfer>| match applied {
-                Some(applied) => {
-                    is_same_body(entry) || entry.identity.deadline_ms <= applied.retain_until_ms
-                }
-                None => is_same_body(entry) && outcome.is_repeat(),
+            let is_covered = |entry: &PendingTransfer| {
+                !is_version_3
+                    || entry.identity.deadline_ms
+                        <= IndexEntry::compute_retention_ms(&key, timestamp_ms, window_ms)
+            };
+            // `Early` and `Expired` decide nothing: a later slot can have another timestamp.
+            let is_decided = |entry: &Arc<PendingTransfer>| match outcome {
+                Outcome::Applied | Outcome::Marked => is_same_body(entry) || is_covered(entry),
+                Outcome::Early | Outcome::Expired => false,
+                Outcome::Duplicate
+                | Outcome::Conflict
+                | Outcome::OverQuota
+                | Outcome::Unmigrated => is_same_body(entry),
             };
             matches.extend(
                 self.remove_entries(key, is_decided)
                     .into_iter()
                     .map(|entry| Match {
                         is_same_body: is_same_body(&entry),
+                        is_same_payment: entry.identity.fingerprints.undated
+                            == fingerprints.undated,
                         entry,
                         index,
                         transfer,
-                        applied,
+                        outcome,
                     }),
             );
         }
@@ -206,15 +220,18 @@ impl EntrySet {
             return;
         }
         let new = self.configuration.clone();
-        let has_new_deadline_rule = old.get_parameters().deduplication_window_ms
-            != new.get_parameters().deduplication_window_ms;
-        let max_deadline_ms = now_ms + new.get_parameters().get_deduplication_window_ms();
+        let has_new_version = old.get_protocol_version() != new.get_protocol_version();
+        let window_ms = new.get_parameters().get_deduplication_window_ms();
         for key in Vec::from_iter(self.entries.keys().copied()) {
             let is_revoked =
                 old.find_member(key.debtor_member) != new.find_member(key.debtor_member);
+            // Version 4 confines a dated id to its range, so such an attempt is admitted anew.
+            let range_ms = key.get_range_ms(window_ms).filter(|_| has_new_version);
             let is_outdated = |entry: &Arc<PendingTransfer>| {
                 is_revoked
-                    || (has_new_deadline_rule && entry.identity.deadline_ms > max_deadline_ms)
+                    || range_ms.as_ref().is_some_and(|range_ms| {
+                        now_ms < *range_ms.start() || *range_ms.end() < entry.identity.deadline_ms
+                    })
             };
             for entry in self.remove_entries(key, is_outdated) {
                 entry.set_retryable("the configuration has changed");

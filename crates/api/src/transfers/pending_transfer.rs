@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use delmora_types::api::TransferStatus::{Expired, Overloaded};
-use delmora_types::{AbsenceClaim, Fingerprints, Parameters, Signature, Transfer, TransferKey};
+use delmora_types::{ChainState, Fingerprints, Marker, Signature, Transfer, TransferKey};
 use futures_util::future::Shared;
 use tokio::sync::{SetOnce, oneshot};
 
@@ -22,6 +22,8 @@ pub(super) struct TransferIdentity {
     pub key: TransferKey,
     pub fingerprints: Fingerprints,
     signature: Signature,
+    pub is_cancel: bool,
+    pub ends_migration: bool,
     /// The time after which no block applies it.
     pub deadline_ms: u64,
     /// See [`Transfer::get_pending_size`].
@@ -29,13 +31,16 @@ pub(super) struct TransferIdentity {
 }
 
 impl TransferIdentity {
-    pub fn new(transfer: &Transfer, parameters: &Parameters) -> Self {
+    pub fn new(transfer: &Transfer, tip: &ChainState) -> Self {
         let (transfer, byte_size) = (transfer.as_ref(), transfer.get_pending_size());
-        let deadline_ms = AbsenceClaim::from(transfer).get_deadline_ms(parameters);
+        let deadline_ms = tip.find_end_ms(&transfer.into());
+        let marker = transfer.get_marker();
         Self {
             key: transfer.get_key(),
             fingerprints: Fingerprints::compute(transfer),
             signature: transfer.get_signature(),
+            is_cancel: marker == Some(Marker::Cancel),
+            ends_migration: marker == Some(Marker::Migrated),
             deadline_ms: deadline_ms.unwrap_or(0),
             byte_size,
         }

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::{FinalizedBlock, Receipt, ReceiptBuilder, ReceiptPaths, Slot, TransferRef};
+use delmora_types::api::TransferStatus;
+use delmora_types::{
+    FinalizedBlock, Receipt, ReceiptBuilder, ReceiptPaths, Slot, TransferKey, TransferRef,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::{ANSWER_BYTES, Answer, PATH_BYTES};
 use super::path_search::PathSearch;
-use crate::error::ApiError;
+use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
@@ -157,12 +160,10 @@ async fn attach_slot_receipts(
         run_search(state, caller, class, slot, &search).await?;
         let found = search.found.wait().await;
         for (key, index) in unread {
-            let value = found.get(&key).ok_or_else(|| {
-                ApiError::storage_failure(
-                    &format!("build a receipt from slot {slot}"),
-                    "the index names a transfer that the block does not apply",
-                )
-            })?;
+            let Some(value) = found.get(&key) else {
+                answers[index] = answer_missing_body(state, key, slot);
+                continue;
+            };
             if started_at.elapsed() >= PATH_CACHING_DELAY {
                 state
                     .chain
@@ -209,6 +210,20 @@ async fn attach_slot_receipts(
         0 => Ok(()),
         _ => (caller.reservation).add_bytes(byte_count, Priority::Completion),
     }
+}
+
+/// Returns the answer for an entry whose block lacks its body. The id stays used.
+fn answer_missing_body(state: &State, key: TransferKey, slot: Slot) -> Answer {
+    let cause = format!("the index names slot {slot}, which has no transfer with this id");
+    // Before version 4 has imports, only damage explains it.
+    let reason = match state.reader.get_chain_state().get_absence_rules() {
+        Some(_) => format!("{cause}; its member has imported it with a wrong slot"),
+        None => {
+            log_storage_failure("build a receipt", &cause);
+            cause
+        }
+    };
+    Answer::new(key, TransferStatus::Indeterminate).with_reason(reason)
 }
 
 /// Requests race to run `search`, so that none waits in the queues of another client.

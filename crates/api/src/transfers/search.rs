@@ -78,7 +78,7 @@ pub(super) async fn search_history(
     Ok(findings)
 }
 
-async fn read_history(
+pub(super) async fn read_history(
     state: &State,
     caller: &Caller,
     queries: &[HistoryQuery],

@@ -3,21 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Overloaded};
-use delmora_types::api::{EvidenceVerifier, TransferResult};
-use delmora_types::{
-    AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
-    SlotProof, TransferRef,
-};
+use delmora_types::Fingerprints;
+use delmora_types::api::TransferResult;
+use delmora_types::api::TransferStatus::{Expired, Indeterminate, Overloaded};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::attach_absences;
 use super::admission::{Admitter, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
-use super::candidate::{Admission, Admissions, Candidate};
+use super::candidate::{Admission, Admissions, Candidate, iter_transfers};
+use super::id_state::{IdState, find_id_states};
 use super::pending_transfer::PERSISTENCE_TIMEOUT;
-use super::receipts::{attach_receipts, attach_repeat_receipts};
-use super::search::{Finding, search_history, search_index};
+use super::receipts::attach_receipts;
+use super::version_3;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
@@ -149,109 +147,69 @@ impl Submission<'_> {
             .map_err(|cause| ApiError::storage_failure("write the transfers to disk", cause))
     }
 
-    /// Replaces each provisional answer whose key took effect.
+    /// Replaces each provisional answer whose id is used.
     async fn confirm_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) {
         let (state, caller) = (self.state, self.caller);
+        let wait_until = self.arrival + self.wait_timeout;
+        if state.reader.get_chain_state().get_absence_rules().is_none() {
+            return version_3::submission::confirm_answers(
+                state, caller, wait_until, candidates, answers,
+            )
+            .await;
+        }
         let transfers =
             iter_transfers(candidates).filter(|(index, _)| answers[*index].is_provisional);
         let transfers = Vec::from_iter(transfers);
-        let search = async {
-            let keys = transfers.iter().map(|(_, transfer)| transfer.get_key());
-            let entries = search_index(state, caller, keys.collect()).await?;
-            let tip = state.reader.get_chain_state();
-            let build_query =
-                |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
-            let (queries, live_entries): (Vec<_>, Vec<_>) = (transfers.iter().zip(&entries))
-                .filter_map(|(item, entry)| Some((build_query(item)?, *entry)))
-                .unzip();
-            let wait_until = self.arrival + self.wait_timeout;
-            let mut history = (search_history(state, caller, &queries, &live_entries, wait_until)
-                .await?)
-                .into_iter();
-            let parameters = tip.get_configuration().get_parameters();
-            let mut findings: Vec<Finding> = Vec::new();
-            for (item, entry) in transfers.iter().zip(entries) {
-                let deadline_ms = AbsenceClaim::from(item.1).get_deadline_ms(parameters);
-                let entry = entry.filter(|entry| deadline_ms <= Some(entry.retain_until_ms));
-                findings.push(
-                    build_query(item)
-                        .and_then(|_| history.next())
-                        .unwrap_or(Ok(entry)),
-                );
-            }
-            Ok::<_, ApiError>(findings)
-        };
-        let findings = search.await;
+        let claims = Vec::from_iter(transfers.iter().map(|(_, transfer)| (*transfer).into()));
+        let id_states = find_id_states(state, caller, &claims, wait_until).await;
         for (position, (index, transfer)) in transfers.into_iter().enumerate() {
             let (answer, key) = (&mut answers[index], transfer.get_key());
-            match findings.as_ref().map(|findings| findings[position]) {
-                Ok(Ok(None)) => {}
-                Ok(Ok(Some(entry))) => {
-                    *answer = Answer {
-                        repeat: answer.repeat.take(),
-                        ..Answer::from_entry(key, &Fingerprints::compute(transfer), entry)
-                    };
+            let is_expired = answer.result.status == Expired;
+            match id_states.as_ref().map(|id_states| id_states[position]) {
+                Ok(IdState::Used(entry)) => {
+                    *answer =
+                        Answer::from_entry(key, Some(&Fingerprints::compute(transfer)), entry);
                 }
-                Ok(Err(reason)) => *answer = Answer::new(key, Indeterminate).with_reason(reason),
+                Ok(IdState::Absent { is_whole_id }) if is_expired => {
+                    *answer = Answer::from_absence(key, is_whole_id);
+                }
+                Ok(IdState::Open) if is_expired => {
+                    let reason =
+                        "no absence can be attested for this expires_at_ms; look the id up";
+                    *answer = Answer::new(key, Indeterminate).with_reason(reason);
+                }
+                Ok(IdState::Absent { .. } | IdState::Open) => {}
+                Ok(IdState::Indeterminate(reason)) => {
+                    *answer = Answer::new(key, Indeterminate).with_reason(reason);
+                }
                 Err(error) => answer.set_retryable(error),
             }
         }
     }
 
     /// Attaches the proofs that a client needs for a definite answer. Returns the indices of the
-    /// transfers that must go through a block for one: their entries cover them only by an
-    /// extension, and no recent block has skipped them.
+    /// transfers that must go through a block for one, which only version 3 has.
     async fn prove_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) -> Vec<usize> {
         let (state, caller) = (self.state, self.caller);
         // An error has made the affected answers retryable, here and below.
         let class = self.has_receipts.then_some(WorkClass::Submit);
         let _ = attach_receipts(state, caller, answers, class).await;
-        let tip = state.reader.get_chain_state();
-        let verifier = OwnEvidence(tip.get_configuration().get_parameters());
-        let (mut claims, mut repeats) = (Vec::new(), Vec::new());
-        for (index, transfer) in iter_transfers(candidates).filter(|_| self.has_receipts) {
-            let result = &mut answers[index].result;
-            (result.transfer).take_if(|applied| applied.as_ref().get_body() == transfer.get_body());
-            // An entry of protocol version 1 does not recognize a body with another expiry.
-            if (result.transfer.iter()).any(|applied| applied.as_ref().is_same_payment(transfer)) {
-                result.status = Finalized;
-            }
-            let is_indefinite = result.status == Expired
-                || result.transfer.is_some() && result.verify(transfer, &verifier) == Ok(None);
-            if !is_indefinite {
-                continue;
-            }
-            if find_history_query(&tip, transfer).is_none() {
-                repeats.push((index, transfer));
-            } else if let Some(receipt) = &result.receipt
-                && receipt.precedes_deadline(transfer, verifier.0)
-            {
-                // Peers attest no absence here: alone, it would read as `expired` for a repeat
-                // that was reported `finalized`.
-                let reason = format!(
-                    "its id took effect in slot {}, over a window before its deadline; look the id up",
-                    receipt.header.slot
-                );
-                answers[index] = Answer::new(transfer.get_key(), Indeterminate).with_reason(reason);
-            } else {
-                claims.push((index, transfer.into()));
-            }
+        if !self.has_receipts {
+            return Vec::new();
         }
-        if !repeats.is_empty() {
-            attach_repeat_receipts(state, caller, answers, &repeats, tip.get_link().slot).await;
+        for (index, transfer) in iter_transfers(candidates) {
+            answers[index].compare_bodies(Some(transfer));
         }
-        let mut unproved = Vec::new();
-        for (index, transfer) in repeats {
-            if !matches!(
-                answers[index].result.verify(transfer, &verifier),
-                Ok(Some(_))
-            ) {
-                answers[index].set_retryable("no block has skipped this body as a repeat");
-                unproved.push(index);
-            }
+        if state.reader.get_chain_state().get_absence_rules().is_none() {
+            return version_3::submission::prove_repeats(state, caller, candidates, answers).await;
         }
+        let expired = iter_transfers(candidates)
+            .filter(|(index, _)| answers[*index].result.status == Expired);
+        let claims = Vec::from_iter(
+            expired.map(|(index, transfer)| (index, answers[index].select_claim(transfer.into()))),
+        );
         let _ = attach_absences(state, caller, answers, &claims).await;
-        unproved
+        Vec::new()
     }
 }
 
@@ -262,35 +220,5 @@ fn count_copied_bytes(candidate: &Candidate) -> usize {
         Ok(transfer) if transfer.as_ref().get_bundle().is_some() => transfer.as_bytes().len(),
         Ok(_) => 0,
         Err(malformed) => malformed.reason.len(),
-    }
-}
-
-fn iter_transfers(candidates: &[Candidate]) -> impl Iterator<Item = (usize, TransferRef<'_>)> {
-    (candidates.iter().enumerate())
-        .filter_map(|(index, candidate)| Some((index, candidate.as_ref().ok()?.as_ref())))
-}
-
-fn find_history_query(tip: &ChainState, transfer: TransferRef<'_>) -> Option<HistoryQuery> {
-    tip.find_history_query(&transfer.into())
-}
-
-/// Accepts the signatures that this validator has already verified.
-struct OwnEvidence<'a>(&'a Parameters);
-
-impl EvidenceVerifier for OwnEvidence<'_> {
-    fn get_parameters(&self) -> Parameters {
-        self.0.clone()
-    }
-
-    fn verify_slot_proof(&self, _: &SlotProof) -> delmora_types::Result<()> {
-        Ok(())
-    }
-
-    fn verify_absence(
-        &self,
-        _: &AbsenceClaim,
-        _: &AbsenceCertificate,
-    ) -> delmora_types::Result<()> {
-        Ok(())
     }
 }

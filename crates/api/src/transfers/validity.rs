@@ -1,6 +1,7 @@
 //! The checks of a submitted transfer that need neither its signature nor the index.
 
-use delmora_types::{ChainState, Header, Transfer, TransferRef};
+use delmora_execution::decide_transfer;
+use delmora_types::{ChainState, Header, Outcome, Transfer, TransferKey, TransferRef};
 
 use super::candidate::{Admission, Candidate};
 
@@ -13,26 +14,62 @@ pub(super) fn check_candidate<'a>(
         .map_err(|malformed| Admission::Malformed(Box::new(malformed.clone())))?;
     let (transfer, byte_size) = (checked.as_ref(), checked.as_bytes().len());
     let key = transfer.get_key();
+    if !tip.get_configuration().can_decode(transfer) {
+        let reason = "invalid currency: a marker needs protocol version 4, which is not in force";
+        return Err(Admission::Refused(key, reason.into()));
+    }
     check_configuration(tip, transfer, byte_size)
         .map_err(|reason| Admission::refuse_by_configuration(tip, key, reason))?;
-    let window_ms = tip
-        .get_configuration()
-        .get_parameters()
-        .get_deduplication_window_ms();
-    let reason = match transfer.get_deadline_ms(window_ms) {
-        Some(deadline_ms) if deadline_ms <= now_ms + window_ms => return Ok(checked),
-        Some(deadline_ms) => format!(
-            "invalid expires_at_ms: the deadline {deadline_ms} is more than \
-             deduplication_window_ms = {window_ms} ahead; submit it from {} on, or sign an earlier \
-             one with the same id only if nobody will resubmit this transfer: both could be paid",
-            deadline_ms - window_ms
-        ),
-        None => format!(
+    let window_ms = (tip.get_configuration().get_parameters()).get_deduplication_window_ms();
+    let Some(deadline_ms) = transfer.get_deadline_ms(window_ms) else {
+        let reason = format!(
             "invalid expires_at_ms: the transfer has no deadline; set expires_at_ms to at most \
              {window_ms} ms from now, or use a UUIDv7 id"
-        ),
+        );
+        return Err(Admission::Refused(key, reason.into()));
     };
-    Err(Admission::Refused(key, reason.into()))
+    // The index is read afterwards, for a refusal too.
+    match decide_transfer(tip, transfer, now_ms, None) {
+        Outcome::Early => {
+            let reason = describe_early_transfer(tip, key, deadline_ms, now_ms);
+            Err(Admission::Refused(key, reason.into()))
+        }
+        outcome @ (Outcome::OverQuota | Outcome::Unmigrated) => {
+            Err(Admission::Ineligible(key, outcome))
+        }
+        // An expired transfer can still enter a slot that has started.
+        _ => Ok(checked),
+    }
+}
+
+fn describe_early_transfer(
+    tip: &ChainState,
+    key: TransferKey,
+    deadline_ms: u64,
+    now_ms: u64,
+) -> String {
+    let window_ms = (tip.get_configuration().get_parameters()).get_deduplication_window_ms();
+    let has_ranges = tip.get_id_rules().has_permanent_ids();
+    if let Some(range_ms) = key.get_range_ms(window_ms)
+        && has_ranges
+        && now_ms < *range_ms.start()
+    {
+        return format!(
+            "invalid id: the time in this UUIDv7 is more than an eighth of \
+             deduplication_window_ms = {window_ms} ahead; submit it from {} on",
+            range_ms.start()
+        );
+    }
+    let advice = match has_ranges {
+        true => "",
+        false => " only if nobody will resubmit this transfer: both could be paid",
+    };
+    format!(
+        "invalid expires_at_ms: the deadline {deadline_ms} is more than \
+         deduplication_window_ms = {window_ms} ahead; submit it from {} on, or sign an earlier \
+         one with the same id{advice}",
+        deadline_ms.saturating_sub(window_ms)
+    )
 }
 
 fn check_configuration(

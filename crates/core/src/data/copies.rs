@@ -22,6 +22,11 @@ pub(super) fn is_decisive(outcome: Outcome) -> bool {
     }
 }
 
+/// Returns whether `outcome` ends a submission without using its id. The same body can succeed later.
+pub(super) fn is_refusal(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated)
+}
+
 /// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.
 pub(super) fn is_repetitive(batch: &Batch, repeat_count: usize) -> bool {
     repeat_count * 8 > batch.get_transfer_count()

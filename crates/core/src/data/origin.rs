@@ -152,10 +152,9 @@ impl Origin {
             &mut self.committee,
             context.membership.create_committee(configuration),
         );
-        // Protocol version 2 changes the rule for deadlines.
+        // Protocol version 4 confines a dated id to its range.
         self.visit_transfers(|queued| {
-            queued.valid_ms =
-                get_valid_range_ms(queued.transfer.as_ref(), configuration.get_parameters());
+            queued.valid_ms = get_valid_range_ms(queued.transfer.as_ref(), configuration);
         });
         if self.restored_through.is_none() && previous.get_members() != configuration.get_members()
         {
@@ -198,10 +197,9 @@ impl Origin {
             self.committee
                 .accepts_transfer(transfer.as_ref(), configuration)
         });
-        let parameters = self.committee.get_parameters();
         let retain_through = context.get_retention_slot();
         for transfer in &transfers {
-            let queued = Queued::new(context, transfer.clone(), parameters, retain_through);
+            let queued = Queued::new(context, transfer.clone(), &self.committee, retain_through);
             self.backlog.push_transfer(queued, false);
         }
         log_transfers(outbox, retain_through, &transfers);
@@ -215,9 +213,9 @@ impl Origin {
         restored: RestoredTransfers,
         restored_through: Slot,
     ) -> Vec<Transfer> {
-        let (parameters, mut transfers) = (self.committee.get_parameters(), Vec::new());
+        let mut transfers = Vec::new();
         for transfer in restored.into_sorted() {
-            let queued = Queued::new(context, transfer.clone(), parameters, Slot(0));
+            let queued = Queued::new(context, transfer.clone(), &self.committee, Slot(0));
             self.backlog.push_transfer(queued, false);
             transfers.push(transfer);
         }

@@ -57,7 +57,7 @@ fn require_condition(condition: bool, reason: &'static str) -> Outcome {
     }
 }
 
-fn check_batch(batch: &Batch) -> Outcome {
+fn check_batch_size(batch: &Batch) -> Outcome {
     require_condition(
         batch.get_byte_size() <= MAX_BATCH_BYTES,
         "batch exceeds MAX_BATCH_BYTES",
@@ -147,7 +147,7 @@ impl<'a, 'b> Validator<'a, 'b> {
                 "slot_count is out of range",
             ),
             Message::BatchOffer(offer) => self.check_offer(sender, offer),
-            Message::Batch(batch) => check_batch(batch),
+            Message::Batch(batch) => self.check_batch(batch),
             Message::Manifest(manifest) => check_manifest(manifest),
             Message::Request { items, .. } => require_condition(
                 items.len() <= MAX_BLOCK_BATCHES,
@@ -528,6 +528,19 @@ impl<'a, 'b> Validator<'a, 'b> {
         )
     }
 
+    /// Release 0.4.0 cannot decode a marker, and would ban the validator that relays one. So none is
+    /// taken until version 4 is scheduled. A validator that is behind fetches the batch later.
+    fn check_batch(&self, batch: &Batch) -> Outcome {
+        check_batch_size(batch)?;
+        let latest = (self.membership.get_window().last()).expect("a window has a configuration");
+        match latest.get_protocol_version() >= 4
+            || batch.iter().all(|transfer| latest.can_decode(transfer))
+        {
+            true => Ok(()),
+            false => Err(Rejection::UnknownType),
+        }
+    }
+
     /// A relay verifies the envelope before it forwards, so a forged one is its deliverer's fault.
     fn check_offer(&mut self, sender: ValidatorIndex, offer: &BatchOffer) -> Outcome {
         let BatchOffer {
@@ -536,7 +549,7 @@ impl<'a, 'b> Validator<'a, 'b> {
             batch,
             ..
         } = offer;
-        check_batch(batch)?;
+        self.check_batch(batch)?;
         self.check_index(envelope.origin)?;
         require_condition(envelope.target <= MAX_SLOT, "slot is out of range")?;
         require_condition(

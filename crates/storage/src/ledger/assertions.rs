@@ -1,7 +1,7 @@
 //! Checks of the assertions that peers ask this validator to attest (R9).
 
 use delmora_types::mutation::WindowMutation;
-use delmora_types::{AbsenceClaim, Assertion, IndexEntry};
+use delmora_types::{AbsenceClaim, AbsenceRules, Assertion, IndexEntry};
 
 use super::LedgerReader;
 use crate::{HistoryAnswer, Result};
@@ -30,13 +30,42 @@ impl LedgerReader {
         let state = self.get_state();
         let queries = claims
             .iter()
-            .filter_map(|claim| state.find_history_query(claim));
+            .filter_map(|claim| state.find_required_query(claim));
         !self.can_answer_from_live_tables(&Vec::from_iter(queries))
+    }
+
+    /// In version 4 a use of the id decides every attempt, so no absence is attested beside one.
+    fn check_unused_ids(&self, rules: AbsenceRules<'_>, claims: &[AbsenceClaim]) -> Result<bool> {
+        let checks = claims.iter().map(|claim| rules.plan_check(claim));
+        let Some(checks) = checks.collect::<Option<Vec<_>>>() else {
+            return Ok(false);
+        };
+        let keys = Vec::from_iter(claims.iter().map(|claim| claim.key));
+        if self
+            .look_up_transfers(&keys)?
+            .into_iter()
+            .flatten()
+            .any(|entry| rules.is_entry_live(&entry))
+        {
+            return Ok(false);
+        }
+        let queries = Vec::from_iter(checks.iter().filter_map(|check| check.get_history_query()));
+        Ok(self
+            .look_up_history(&queries)?
+            .iter()
+            .all(|answer| match answer {
+                HistoryAnswer::Absent => true,
+                HistoryAnswer::Indeterminate => WindowMutation::AttestWithoutHistory.is_enabled(),
+                HistoryAnswer::Applied(_) => false,
+            }))
     }
 
     fn check_absences(&self, claims: &[AbsenceClaim]) -> Result<bool> {
         // The state is read first, so that the lookup reflects every block before the deadlines.
         let state = self.get_state();
+        if let Some(rules) = state.get_absence_rules() {
+            return self.check_unused_ids(rules, claims);
+        }
         let build_query = |claim| state.find_history_query(claim);
         let Some(queries) = claims.iter().map(build_query).collect::<Option<Vec<_>>>() else {
             return Ok(false);

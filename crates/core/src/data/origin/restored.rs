@@ -21,8 +21,7 @@ impl RestoredTransfers {
         let tip = &context.chain.state;
         let configuration = tip.get_configuration();
         for transfer in transfers {
-            let deadline_ms =
-                *get_valid_range_ms(transfer.as_ref(), configuration.get_parameters()).end();
+            let deadline_ms = *get_valid_range_ms(transfer.as_ref(), configuration).end();
             if deadline_ms < tip.get_next_start_ms() {
                 continue;
             }

@@ -56,8 +56,8 @@ impl Pool {
         let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
         // A transfer with a later deadline may have been valid when its origin sealed it.
         let is_stale = |transfer: TransferRef<'_>| {
-            transfer.get_deadline_ms(parameters.get_deduplication_window_ms())
-                < Some(start_ms.saturating_sub(lifetime_ms))
+            *get_valid_range_ms(transfer, context.get_committee(next)).end()
+                < start_ms.saturating_sub(lifetime_ms)
         };
         for (batch, outcomes) in iter_batch_outcomes(finalized) {
             self.record_batch_outcomes(batch, outcomes, is_stale);
@@ -81,10 +81,10 @@ impl Pool {
         for ((transfer, id), outcome) in batch.iter().zip(iter_body_ids(batch)).zip(outcomes) {
             let byte_count = share_bytes + transfer.as_bytes().len();
             match outcome {
-                Outcome::Applied => applied_bytes += byte_count,
+                Outcome::Applied | Outcome::Marked => applied_bytes += byte_count,
                 Outcome::Expired if !is_stale(transfer) => {}
                 // Anyone can copy a pending transfer into an earlier position.
-                _ if self.copies.get_outcome(&id) == Some(Outcome::Applied) => {}
+                _ if self.copies.get_outcome(&id).is_some_and(Outcome::uses_id) => {}
                 _ => wasted_bytes += byte_count,
             }
         }
@@ -107,10 +107,9 @@ impl Pool {
     pub fn retire_superseded_batches(&mut self, context: &Context, slot: Slot) {
         let next = slot.next();
         let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
-        let parameters = context.get_committee(next).get_parameters();
-        let is_expired = |transfer: &TransferRef<'_>| {
-            *get_valid_range_ms(*transfer, parameters).end() < start_ms
-        };
+        let committee = context.get_committee(next);
+        let is_expired =
+            |transfer: &TransferRef<'_>| *get_valid_range_ms(*transfer, committee).end() < start_ms;
         let mut superseded = Vec::new();
         for entry in (self.entries.values_mut()).filter(|entry| entry.has_missed_slot(slot)) {
             let Some(batch) = entry.content.get_batch() else {

@@ -1,0 +1,146 @@
+//! The results of a submission. No replay of signed bytes can contradict one (R7).
+
+use delmora_types::api::EvidenceVerifier;
+use delmora_types::api::TransferStatus::{Expired, Indeterminate};
+use delmora_types::{
+    AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
+    SlotProof, TransferRef,
+};
+use tokio::time::Instant;
+
+use crate::error::ApiError;
+use crate::isolation::connection::Caller;
+use crate::state::State;
+use crate::transfers::absences::attach_absences;
+use crate::transfers::answer::Answer;
+use crate::transfers::candidate::{Candidate, iter_transfers};
+use crate::transfers::receipts::attach_repeat_receipts;
+use crate::transfers::search::{Finding, search_history, search_index};
+
+/// Replaces each provisional answer whose key took effect.
+pub(in crate::transfers) async fn confirm_answers(
+    state: &State,
+    caller: &Caller,
+    wait_until: Instant,
+    candidates: &[Candidate],
+    answers: &mut [Answer],
+) {
+    let transfers = iter_transfers(candidates).filter(|(index, _)| answers[*index].is_provisional);
+    let transfers = Vec::from_iter(transfers);
+    let search = async {
+        let keys = transfers.iter().map(|(_, transfer)| transfer.get_key());
+        let entries = search_index(state, caller, keys.collect()).await?;
+        let tip = state.reader.get_chain_state();
+        let build_query =
+            |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
+        let (queries, live_entries): (Vec<_>, Vec<_>) = (transfers.iter().zip(&entries))
+            .filter_map(|(item, entry)| Some((build_query(item)?, *entry)))
+            .unzip();
+        let mut history =
+            (search_history(state, caller, &queries, &live_entries, wait_until).await?).into_iter();
+        let parameters = tip.get_configuration().get_parameters();
+        let mut findings: Vec<Finding> = Vec::new();
+        for (item, entry) in transfers.iter().zip(entries) {
+            let deadline_ms = AbsenceClaim::from(item.1).get_deadline_ms(parameters);
+            let entry = entry.filter(|entry| deadline_ms <= Some(entry.retain_until_ms));
+            findings.push(
+                build_query(item)
+                    .and_then(|_| history.next())
+                    .unwrap_or(Ok(entry)),
+            );
+        }
+        Ok::<_, ApiError>(findings)
+    };
+    let findings = search.await;
+    for (position, (index, transfer)) in transfers.into_iter().enumerate() {
+        let (answer, key) = (&mut answers[index], transfer.get_key());
+        match findings.as_ref().map(|findings| findings[position]) {
+            Ok(Ok(None)) => {}
+            Ok(Ok(Some(entry))) => {
+                *answer = Answer {
+                    repeat: answer.repeat.take(),
+                    ..Answer::from_entry(key, Some(&Fingerprints::compute(transfer)), entry)
+                };
+            }
+            Ok(Err(reason)) => *answer = Answer::new(key, Indeterminate).with_reason(reason),
+            Err(error) => answer.set_retryable(error),
+        }
+    }
+}
+
+/// Attaches the proofs that a client needs besides a receipt. Returns the indices of the
+/// transfers that must go through a block for one: their entries cover them only by an
+/// extension, and no recent block has skipped them.
+pub(in crate::transfers) async fn prove_repeats(
+    state: &State,
+    caller: &Caller,
+    candidates: &[Candidate],
+    answers: &mut [Answer],
+) -> Vec<usize> {
+    let tip = state.reader.get_chain_state();
+    let verifier = OwnEvidence(tip.get_configuration().get_parameters());
+    let (mut claims, mut repeats) = (Vec::new(), Vec::new());
+    for (index, transfer) in iter_transfers(candidates) {
+        let result = &answers[index].result;
+        let is_indefinite = result.status == Expired
+            || result.transfer.is_some() && result.verify(transfer, &verifier) == Ok(None);
+        if !is_indefinite {
+            continue;
+        }
+        if find_history_query(&tip, transfer).is_none() {
+            repeats.push((index, transfer));
+        } else if let Some(receipt) = &result.receipt
+            && receipt.precedes_deadline(transfer, verifier.0)
+        {
+            // Peers attest no absence here: alone, it would read as `expired` for a repeat
+            // that was reported `finalized`.
+            let reason = format!(
+                "its id took effect in slot {}, over a window before its deadline; look the id up",
+                receipt.header.slot
+            );
+            answers[index] = Answer::new(transfer.get_key(), Indeterminate).with_reason(reason);
+        } else {
+            claims.push((index, transfer.into()));
+        }
+    }
+    if !repeats.is_empty() {
+        attach_repeat_receipts(state, caller, answers, &repeats, tip.get_link().slot).await;
+    }
+    let mut unproved = Vec::new();
+    for (index, transfer) in repeats {
+        if !matches!(
+            answers[index].result.verify(transfer, &verifier),
+            Ok(Some(_))
+        ) {
+            answers[index].set_retryable("no block has skipped this body as a repeat");
+            unproved.push(index);
+        }
+    }
+    let _ = attach_absences(state, caller, answers, &claims).await;
+    unproved
+}
+
+fn find_history_query(tip: &ChainState, transfer: TransferRef<'_>) -> Option<HistoryQuery> {
+    tip.find_history_query(&transfer.into())
+}
+
+/// Accepts the signatures that this validator has already verified.
+struct OwnEvidence<'a>(&'a Parameters);
+
+impl EvidenceVerifier for OwnEvidence<'_> {
+    fn get_parameters(&self) -> Parameters {
+        self.0.clone()
+    }
+
+    fn verify_slot_proof(&self, _: &SlotProof) -> delmora_types::Result<()> {
+        Ok(())
+    }
+
+    fn verify_absence(
+        &self,
+        _: &AbsenceClaim,
+        _: &AbsenceCertificate,
+    ) -> delmora_types::Result<()> {
+        Ok(())
+    }
+}
