@@ -6,6 +6,8 @@ use delmora_types::governance::{Participant, TrustedConfiguration};
 use delmora_types::{Genesis, SecretKey, Signer, ValidatorIndex, Verifier};
 use serde::{Deserialize, Serialize};
 
+use crate::RuntimeRecord;
+
 /// How votes, timeouts and coin shares reach the validators that need their certificate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -63,6 +65,14 @@ pub enum Mutation {
     SkipResetOnRoleChange,
     /// R6.1: a validator is ready before it has executed the slots that its WAL certifies.
     ReadyBeforeReplay,
+    /// R6.1: a quorum that starts needs no answer from the other validators.
+    SkipSilentPeers,
+    /// R6.1, R6.2: any runtime record confirms the WAL.
+    TrustWalBehindRecord,
+    /// S8: a validator signs with any clock after a boot.
+    TrustBootClock,
+    /// R6.3: a validator overrides every loss by itself, as the simulator's Byzantine validators do.
+    IgnoreLostState,
     /// R6.2: an empty data directory counts as a first start.
     TrustEmptyDirectory,
     /// R6: a validator that lost state sets no signing floor.
@@ -122,9 +132,6 @@ pub struct Config {
     /// The host's uptime at the start, if it is known (S8).
     #[serde(skip)]
     pub start_uptime_ms: Option<u64>,
-    /// Override the floor at every slot, as the simulator's Byzantine validators do.
-    #[serde(skip)]
-    pub ignores_lost_state: bool,
     /// A stalled slot asks for state again (R5). The simulator also runs without this, so that it
     /// detects a drop which the other rules of R5 miss.
     #[serde(skip)]
@@ -145,7 +152,6 @@ impl Default for Config {
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,
             start_uptime_ms: None,
-            ignores_lost_state: false,
             requests_stalled_state: true,
             #[cfg(feature = "mutations")]
             mutation: None,
@@ -182,4 +188,6 @@ pub struct Setup {
     pub config: Config,
     /// Random and different at every start: the rejoin nonce (R6.1) and the seed of peer selection.
     pub nonce: [u8; 32],
+    /// The last [`crate::Output::runtime_record`], if the host has not booted since.
+    pub runtime_record: Option<RuntimeRecord>,
 }

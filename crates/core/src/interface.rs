@@ -12,12 +12,12 @@ use delmora_types::{
 };
 
 use crate::message::SyncRequest;
-use crate::{Job, JobResult, LogEntry, Message, Rejection, Stage, Verified};
+use crate::{Job, JobResult, LogEntry, Message, Rejection, ResumeReason, RuntimeRecord, SigningState, Stage, Verified};
 
 /// The driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// Never decreases while the process runs; its origin is arbitrary.
+    /// It never decreases, and has one origin for all processes until the host boots.
     pub monotonic_ms: u64,
     /// Unix time. It may step.
     pub wall_ms: u64,
@@ -99,6 +99,8 @@ pub struct GapReport {
 /// appears only after the matching [`Input::Synced`].
 #[derive(Debug, Default)]
 pub struct Output {
+    /// Before anything else, store this for [`crate::Setup::runtime_record`], or delete the last one.
+    pub runtime_record: Option<RuntimeRecord>,
     /// Append these to the WAL, in order.
     pub records: Vec<LogEntry>,
     /// Then fsync the WAL and report [`Input::Synced`].
@@ -226,20 +228,23 @@ pub enum Restoration {
 pub struct Report {
     /// R6.1 is done. Never reverts.
     pub is_ready: bool,
-    /// State was lost and the signing floor is not known yet (R6.3).
+    pub signing_state: SigningState,
+    /// See [`SigningState::is_awaiting_floor`].
     pub is_awaiting_floor: bool,
+    /// What a [`crate::Resume`] would resolve now.
+    pub resume_reasons: Vec<ResumeReason>,
     /// The rest of the wait after a boot (S8), unless `f + 1` peers can sign earlier.
     pub boot_wait_ms: u64,
     pub signing_floor: Slot,
     pub finalized: Slot,
+    /// The chain hash of `finalized`.
+    pub chain_hash: Hash,
     /// The slot after `finalized` has a commit certificate, and its block has not arrived.
     pub is_next_block_missing: bool,
     /// The slots whose index entries are not restored yet (R12).
     pub missing_key_list_count: u64,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
-    /// The first calibrated clock of this process minus the monotonic clock (S8).
-    pub first_calibrated_offset_ms: Option<i64>,
     pub is_quorum_reachable: bool,
     pub retirement: Option<Retirement>,
     /// The number of `trusted_configuration` while no proof leads to it (G7).

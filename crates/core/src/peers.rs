@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use delmora_types::{Slot, ValidatorIndex};
 
-use crate::clock::CalibratedClock;
+use crate::clock::ClusterClock;
 use crate::message::{Echo, Status};
 use crate::order_statistics::select_nth_highest;
 use crate::timing::{self, Timing};
@@ -47,7 +47,6 @@ pub(crate) struct Peers {
     /// The time of the last [`Peers::refresh_aggregates`] that recomputed the fields below.
     refreshed_ms: u64,
     is_stale: bool,
-    pub clock: CalibratedClock,
     timing: Timing,
     /// When any link last connected or overflowed.
     pub last_reset_ms: u64,
@@ -59,7 +58,6 @@ impl Peers {
     pub fn new(membership: &Membership, setup: &Setup, now: Now) -> Self {
         Self {
             peers: ValidatorTable::default(),
-            clock: CalibratedClock::new(now),
             committee: membership.get_current().clone(),
             membership: membership.clone(),
             counts_retired: setup.config.is_mutated(Mutation::CountRetiredStatuses),
@@ -141,7 +139,7 @@ impl Peers {
     }
 
     /// Returns whether to probe `sender`, because its round trip is unknown or seems to have grown.
-    pub fn record_status(&mut self, sender: ValidatorIndex, status: Status) -> bool {
+    pub fn record_status(&mut self, clock: &mut ClusterClock, sender: ValidatorIndex, status: Status) -> bool {
         let now_ms = self.now_ms;
         let get_region = |validator| self.membership.get_location(validator).0;
         let is_regional = get_region(sender) == get_region(self.own_index);
@@ -167,13 +165,13 @@ impl Peers {
             peer.probed_ms = now_ms;
         } else {
             let wall_ms = status.wall_ms.saturating_add(sample_ms / 2);
-            self.clock.record_sample(sender, wall_ms, now_ms);
+            clock.record_sample(sender, wall_ms, status.signs_above.is_some());
         }
         is_outlier || peer.samples_ms[2].is_none()
     }
 
     /// Recomputes the aggregates, and returns whether open slots must check their rules again.
-    pub fn refresh_aggregates(&mut self, now: Now, own_finalized: Slot) -> bool {
+    pub fn refresh_aggregates(&mut self, clock: &mut ClusterClock, own_finalized: Slot) -> bool {
         let idle_ms = self.now_ms - self.refreshed_ms;
         if !self.is_stale && idle_ms < timing::SILENCE_SLACK_MS {
             return false;
@@ -215,15 +213,12 @@ impl Peers {
         let median_ms = select_nth_highest(delays_ms, self.committee.get_validator_count() / 2);
         self.timing.allowance_ms = median_ms.saturating_mul(4).min(timing::MAX_ALLOWANCE_MS);
 
-        let is_corrected = (self.clock).calibrate_offset(now, &self.committee, self.own_index);
+        let is_corrected = clock.calibrate_offset(&self.committee, self.own_index);
         is_corrected || self.honest_finalized < previous_finalized
     }
 
-    /// S3: returns the latest time that `2f` peers have reported, until the clock is calibrated.
+    /// S3: returns the latest time that `2f` peers have reported.
     pub fn get_max_timestamp_ms(&self) -> u64 {
-        if self.clock.is_calibrated() {
-            return u64::MAX;
-        }
         let statuses = self
             .committee
             .iter_validators()

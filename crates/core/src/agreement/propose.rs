@@ -109,13 +109,7 @@ impl Instance {
         {
             return None;
         }
-        // A late timestamp stalls a coin view that needs this proposal, and an early one is harmless.
-        let max_timestamp_ms = context.get_local_now().wall_ms + timing::MAX_OWN_TIMESTAMP_LEAD_MS;
-        let timestamp_ms = context
-            .get_clock_ms()
-            .min(max_timestamp_ms)
-            .min(context.peers.get_max_timestamp_ms())
-            .max(schedule.start_ms);
+        let timestamp_ms = context.get_timestamp_ms()?.max(schedule.start_ms);
         let digests = select_batches(context, store, self.slot);
         let manifest = Manifest::new(
             self.slot,

@@ -35,6 +35,7 @@ pub struct Echo {
 )]
 pub struct Position {
     pub signing_floor: Slot,
+    /// The count of fsyncs, followed by the 24-bit tag of the process that signed the position.
     pub wal_sequence: u64,
 }
 
@@ -92,6 +93,26 @@ impl Status {
 }
 
 impl Position {
+    const PROCESS_TAG_BITS: u32 = 24;
+
+    /// Returns the tag of the process whose rejoin has `nonce`.
+    pub(crate) fn derive_process_tag(nonce: &[u8; 32]) -> u32 {
+        u32::from_be_bytes([0, nonce[0], nonce[1], nonce[2]])
+    }
+
+    pub(crate) fn get_process_tag(&self) -> u32 {
+        (self.wal_sequence % (1 << Self::PROCESS_TAG_BITS)) as u32
+    }
+
+    /// Returns the position after one more fsync by the process with `process_tag`.
+    pub(crate) fn get_successor(&self, process_tag: u32) -> Self {
+        let sync_count = (self.wal_sequence >> Self::PROCESS_TAG_BITS) + 1;
+        Self {
+            wal_sequence: sync_count << Self::PROCESS_TAG_BITS | u64::from(process_tag),
+            ..*self
+        }
+    }
+
     /// Returns the bytes that a watermark signs.
     pub fn build_message(&self, network_id: &Hash) -> Vec<u8> {
         let (floor, sequence) = (

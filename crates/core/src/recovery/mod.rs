@@ -13,7 +13,7 @@ mod sync;
 
 pub(crate) use self::fetcher::{Fetcher, fetch_certificates, send_due_requests};
 pub(crate) use self::proof_chain::{ProofChain, ProvedConfigurations, verify_proofs};
-pub(crate) use self::rejoin::Rejoin;
+pub(crate) use self::rejoin::{PeerWatermarks, Rejoin, RestoredRejoin};
 pub(crate) use self::server::Server;
 pub(crate) use self::state_exchange::StateExchange;
 pub(crate) use self::status::StatusSchedule;

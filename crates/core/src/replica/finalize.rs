@@ -17,7 +17,7 @@ const MAX_UNEXECUTED_SLOTS: u64 = 8;
 impl Replica {
     /// R2: acts on a commit certificate in every state. One above the window is pulled again later.
     pub(super) fn handle_commit_certificate(&mut self, certificate: CommitCertificate) {
-        self.rejoin.record_certificate(&certificate);
+        self.peer_watermarks.record_certificate(&certificate);
         let (context, slot) = (&mut self.context, certificate.slot);
         if let Some(known) = self.store.blocks.get_certificate(slot) {
             if known.block_hash != certificate.block_hash {
@@ -159,7 +159,7 @@ impl Replica {
     /// R11: has the ledger skip to `verified`, after the blocks that it was handed before.
     pub(super) fn install_state(&mut self, verified: VerifiedState) {
         // R6.3 relies on every validator holding the certificate of its finalized slot.
-        self.rejoin.record_certificate(&verified.tip.certificate);
+        self.peer_watermarks.record_certificate(&verified.tip.certificate);
         self.context.chain.delivered = verified.tip.link.slot;
         self.outbox
             .emit_after_sync(Action::InstallState(verified.into()));
@@ -223,6 +223,7 @@ impl Replica {
         );
         self.origin.renew_records(context, &mut self.outbox, slot);
         self.rejoin.renew_records(context, &mut self.outbox, slot);
+        (self.peer_watermarks).log_all_watermarks(context, &mut self.outbox);
         self.outbox.prune_records(slot);
     }
 }

@@ -13,7 +13,7 @@ use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
 use crate::outbox::Outbox;
-use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
+use crate::recovery::{PeerWatermarks, Rejoin, RestoredRejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
 use crate::routing::Router;
 use crate::{Mutation, Now, Record, Setup};
 
@@ -21,8 +21,8 @@ use crate::{Mutation, Now, Record, Setup};
 /// [`Record::FIRST_START`].
 pub struct Restorer {
     replica: Replica,
-    /// Every intact WAL holds a [`Record::Rejoin`] (R6.2).
-    has_rejoin_record: bool,
+    nonce: [u8; 32],
+    rejoin: RestoredRejoin,
     submitted: RestoredTransfers,
 }
 
@@ -34,10 +34,14 @@ impl Restorer {
         last_certificate: Option<CommitCertificate>,
         now: Now,
     ) -> Self {
-        let mut rejoin = Rejoin::new(setup.nonce, now.monotonic_ms);
+        let rejoin = RestoredRejoin {
+            runtime_record: setup.runtime_record,
+            ..RestoredRejoin::default()
+        };
+        let mut peer_watermarks = PeerWatermarks::default();
         last_certificate
             .iter()
-            .for_each(|certificate| rejoin.record_certificate(certificate));
+            .for_each(|certificate| peer_watermarks.record_certificate(certificate));
         let chain = Chain::new(Arc::new(state.clone()));
         let (store, outbox) = (DataStore::new(&setup), Outbox::new(setup.index));
         let (nonce, trusted_configuration) = (setup.nonce, setup.trusted_configuration);
@@ -59,7 +63,9 @@ impl Restorer {
             sync: Synchronizer::new(&context, nonce),
             state_exchange: StateExchange::default(),
             status_schedule: StatusSchedule::new(&context),
-            rejoin,
+            rejoin: Rejoin::new(&context, nonce, &rejoin),
+            peer_watermarks,
+            announced_signs_above: None,
             checkpoints: Checkpoints::default(),
             execution_votes: Default::default(),
             attestations: Default::default(),
@@ -73,7 +79,7 @@ impl Restorer {
         replica.apply_membership();
         Self {
             replica,
-            has_rejoin_record: false,
+            nonce, rejoin,
             submitted: RestoredTransfers::default(),
         }
     }
@@ -103,7 +109,7 @@ impl Restorer {
             context,
             store,
             outbox,
-            rejoin,
+            peer_watermarks,
             instances,
             ..
         } = &mut self.replica;
@@ -129,14 +135,18 @@ impl Restorer {
             }
             Record::Batch(..) | Record::Manifest(_) => {}
             Record::Commit(certificate) => {
-                rejoin.record_certificate(&certificate);
+                peer_watermarks.record_certificate(&certificate);
                 self.replica.end_instance(certificate);
             }
-            Record::Rejoin(state) => (rejoin.state, self.has_rejoin_record) = (state, true),
+            Record::Rejoin(state) => {
+                self.rejoin.logged = Some(state);
+                (self.rejoin.floor_override).take_if(|_| !state.is_override_in_effect());
+            }
+            Record::Override(record) => self.rejoin.floor_override = Some(record),
             Record::PeerWatermarks(watermarks) => {
                 watermarks
                     .into_iter()
-                    .for_each(|(peer, watermark)| rejoin.record_watermark(peer, watermark));
+                    .for_each(|(peer, watermark)| peer_watermarks.record_watermark(peer, watermark));
             }
             record => {
                 let slot = slot.expect("the remaining records belong to a slot");
@@ -151,22 +161,19 @@ impl Restorer {
     /// Returns the replica and the transfers that it will seal again. `is_wal_damaged` is the WAL's
     /// verdict under R6.2.
     pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Transfer>) {
-        let mut replica = self.replica;
-        let has_rejoin_record = self.has_rejoin_record;
-        let context = &replica.context;
-        if is_wal_damaged
-            || !(has_rejoin_record || context.config.is_mutated(Mutation::TrustEmptyDirectory))
-        {
-            replica.rejoin.log_state_loss(context, &mut replica.outbox);
-        }
+        let (mut replica, mut rejoin) = (self.replica, self.rejoin);
+        let context = &mut replica.context;
         let finalized = context.chain.get_finalized();
         let certified = (finalized.0 + 1..)
             .map(Slot)
             .take_while(|slot| replica.store.blocks.get_certificate(*slot).is_some());
         let restored_through = certified.last().unwrap_or(finalized);
         if !context.config.is_mutated(Mutation::ReadyBeforeReplay) {
-            replica.rejoin.restored_through = restored_through;
+            rejoin.restored_through = restored_through;
         }
+        rejoin.is_wal_damaged = is_wal_damaged;
+        replica.rejoin = Rejoin::new(context, self.nonce, &rejoin);
+        (replica.rejoin).detect_local_loss(context, &mut replica.outbox, &rejoin);
         let submitted =
             (replica.origin).restore_transfers(context, self.submitted, restored_through);
         replica.store.pool.remove_expired(finalized);
@@ -188,6 +195,7 @@ fn get_slot(record: &Record) -> Option<Slot> {
         Record::Submitted(_)
         | Record::Batch(..)
         | Record::Rejoin(_)
+        | Record::Override(_)
         | Record::PeerWatermarks(_) => None,
     }
 }
