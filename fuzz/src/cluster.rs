@@ -150,6 +150,7 @@ impl Cluster {
         }
         let start_node = |index: u16| {
             let setup = Setup {
+                runtime_record: Some(delmora_core::RuntimeRecord::FIRST_START),
                 verifier: Arc::new(HashVerifier),
                 secret_key: Arc::new(
                     NETWORK.validator_keys[usize::from(index)]

@@ -12,7 +12,10 @@ use delmora_types::{
 };
 
 use crate::message::SyncRequest;
-use crate::{Job, JobResult, LogEntry, Message, Rejection, ResumeReason, RuntimeRecord, SigningState, Stage, Verified};
+use crate::{
+    Job, JobResult, LogEntry, Message, Rejection, ResumePrompt, RuntimeRecord, SigningState, Stage,
+    Verified,
+};
 
 /// The driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -231,14 +234,11 @@ pub struct Report {
     pub signing_state: SigningState,
     /// See [`SigningState::is_awaiting_floor`].
     pub is_awaiting_floor: bool,
-    /// What a [`crate::Resume`] would resolve now.
-    pub resume_reasons: Vec<ResumeReason>,
+    pub resume_prompt: Option<ResumePrompt>,
     /// The rest of the wait after a boot (S8), unless `f + 1` peers can sign earlier.
     pub boot_wait_ms: u64,
     pub signing_floor: Slot,
     pub finalized: Slot,
-    /// The chain hash of `finalized`.
-    pub chain_hash: Hash,
     /// The slot after `finalized` has a commit certificate, and its block has not arrived.
     pub is_next_block_missing: bool,
     /// The slots whose index entries are not restored yet (R12).

@@ -139,7 +139,12 @@ impl Peers {
     }
 
     /// Returns whether to probe `sender`, because its round trip is unknown or seems to have grown.
-    pub fn record_status(&mut self, clock: &mut ClusterClock, sender: ValidatorIndex, status: Status) -> bool {
+    pub fn record_status(
+        &mut self,
+        clock: &mut ClusterClock,
+        sender: ValidatorIndex,
+        status: Status,
+    ) -> bool {
         let now_ms = self.now_ms;
         let get_region = |validator| self.membership.get_location(validator).0;
         let is_regional = get_region(sender) == get_region(self.own_index);

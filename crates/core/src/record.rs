@@ -140,6 +140,7 @@ impl RuntimeRecord {
         const MAX_JITTER_MS: u64 = 100;
         let offsets_ms = self.clock_offset_ms.zip(other.clock_offset_ms);
         self.position == other.position
-            && offsets_ms.is_some_and(|(own_ms, other_ms)| own_ms.abs_diff(other_ms) <= MAX_JITTER_MS)
+            && offsets_ms
+                .is_some_and(|(own_ms, other_ms)| own_ms.abs_diff(other_ms) <= MAX_JITTER_MS)
     }
 }

@@ -118,6 +118,14 @@ pub struct Resume {
     pub time_ms: u64,
 }
 
+/// A request to the operator: the [`Resume`] that matches the local state, and what it would resolve.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResumePrompt {
+    pub resume: Resume,
+    /// Not empty.
+    pub reasons: Vec<ResumeReason>,
+}
+
 /// Why a [`Resume`] had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ResumeRefusal {

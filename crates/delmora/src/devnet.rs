@@ -38,6 +38,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
+    delmora_node::ignore_auxiliary_signals()?;
     let mut scenario = Scenario::default();
     arguments.network.apply_overrides(&mut scenario)?;
     let options = DevnetOptions {

@@ -13,7 +13,7 @@ mod init;
 mod keygen;
 mod load;
 mod logging;
-mod override_signing_floor;
+mod operator_request;
 mod scenario_arguments;
 mod stored_archive;
 mod testbed;
@@ -44,11 +44,16 @@ enum Command {
     Init(init::Arguments),
     /// Runs one validator until SIGINT or SIGTERM.
     Validator(validator::Arguments),
+    /// Confirms to a running validator that its disk is current and its clock is right.
+    ///
+    /// Use it only when /readyz prints this command, and make the comparisons that it names first:
+    /// after a restore of snapshots it can fork the chain, and a wrong time cannot be taken back.
+    Resume(operator_request::ResumeArguments),
     /// Makes a running validator sign although it lost state, if the chain is halted.
     ///
     /// Use it only when more than f validators lost their disks, and read the runbook in
     /// docs/operations.md first: it can fork the chain.
-    OverrideSigningFloor(override_signing_floor::Arguments),
+    OverrideSigningFloor(operator_request::OverrideArguments),
     /// Creates or resumes a local network and runs it until SIGINT or SIGTERM.
     Devnet(devnet::Arguments),
     /// Submits transfers and looks them up.
@@ -122,7 +127,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Validator(arguments) => validator::run_command(arguments),
-        Command::OverrideSigningFloor(arguments) => override_signing_floor::run_command(arguments),
+        Command::OverrideSigningFloor(arguments) => operator_request::run_override(arguments),
+        Command::Resume(arguments) => operator_request::run_resume(arguments),
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),
         Command::Statement(arguments) => banking::statement::run_command(arguments),

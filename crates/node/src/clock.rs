@@ -21,7 +21,7 @@ fn get_uptime() -> Duration {
 /// Converts between the host's uptime and the core's milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
-    /// The uptime at which the core's monotonic clock is zero.
+    /// The uptime at which the core's monotonic clock is zero. It is below 1 ms in every process.
     origin: Duration,
 }
 
@@ -30,8 +30,9 @@ impl Clock {
     /// timer for a wall-clock time fires once.
     pub fn new() -> Self {
         let phase = Duration::from_nanos(u64::from(get_unix_time().subsec_nanos() % 1_000_000));
+        let aligned = get_uptime().saturating_sub(phase);
         Self {
-            origin: get_uptime().saturating_sub(phase),
+            origin: Duration::from_nanos(u64::from(aligned.subsec_nanos() % 1_000_000)),
         }
     }
 
@@ -40,11 +41,6 @@ impl Clock {
             monotonic_ms: (get_uptime() - self.origin).as_millis() as u64,
             wall_ms: get_unix_time_ms(),
         }
-    }
-
-    /// Returns the host's uptime at `now`.
-    pub fn get_uptime_ms(&self, now: Now) -> u64 {
-        self.origin.as_millis() as u64 + now.monotonic_ms
     }
 
     /// Returns the time until `monotonic_ms` begins, or zero if it has begun.

@@ -15,6 +15,9 @@ use crate::Error;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The file that [`Config::load`] read, for the commands that the validator prints.
+    #[serde(skip)]
+    pub config_file: PathBuf,
     /// The network's genesis.
     pub genesis_file: PathBuf,
     /// This validator's secret keys.
@@ -99,6 +102,7 @@ impl Config {
         if option_names.any(is_secret) {
             delmora_types::file::check_secret_mode(path).map_err(Error::ConfigMode)?;
         }
+        config.config_file = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }

@@ -19,6 +19,8 @@ use crate::history::HistoryServer;
 use crate::inbox::Command;
 use crate::jobs::JobPool;
 use crate::outgoing::encode_message;
+use crate::runtime_record::RuntimeRecordFiles;
+use crate::signing_status::SigningLog;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::wal::WalWriter;
 
@@ -30,6 +32,8 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// The destinations of the core's output.
 pub(crate) struct Sinks {
+    pub runtime_records: RuntimeRecordFiles,
+    pub data_directory_hash: Hash,
     pub network: delmora_network::Handle,
     pub wal: WalWriter,
     pub jobs: JobPool,
@@ -53,6 +57,7 @@ pub(crate) struct ConsensusLoop {
     attestation_requests: HashMap<Hash, Vec<oneshot::Sender<SignatureSet>>>,
     is_ready: bool,
     next_snapshot_ms: u64,
+    signing_log: SigningLog,
 }
 
 impl ConsensusLoop {
@@ -67,6 +72,7 @@ impl ConsensusLoop {
             attestation_requests: HashMap::new(),
             is_ready: false,
             next_snapshot_ms: 0,
+            signing_log: SigningLog::default(),
         }
     }
 
@@ -133,6 +139,10 @@ impl ConsensusLoop {
                         self.replica
                             .handle_input(now, Input::RequestAttestations(scope, assertion));
                     }
+                    Command::Resume(resume, result) => {
+                        // An error means that the validator is stopping.
+                        let _ = result.send(self.replica.handle_resume(now, resume));
+                    }
                     Command::Stop => return,
                 }
             }
@@ -155,11 +165,15 @@ impl ConsensusLoop {
 
     fn dispatch_output(&mut self, output: Output) {
         let Output {
+            runtime_record,
             records,
             sync,
             prune_through,
             actions,
         } = output;
+        if let Some(record) = runtime_record {
+            (self.sinks.runtime_records).write_record(self.sinks.data_directory_hash, record);
+        }
         let mut outgoing = Vec::new();
         for action in actions {
             outgoing.extend(self.perform_action(action));
@@ -277,13 +291,7 @@ impl ConsensusLoop {
             self.sinks.api.set_retired();
             tracing::info!("{}", describe_retirement(retirement));
         }
-        if report.is_awaiting_floor && !previous.is_awaiting_floor {
-            tracing::warn!("state was lost; signing is suspended until a signing floor is set");
-        }
-        if report.signing_floor != previous.signing_floor && report.signing_floor > report.finalized
-        {
-            tracing::warn!(signing_floor = %report.signing_floor, "signing resumes above the floor");
-        }
+        (self.signing_log).log_report(report, &self.state.config_file, now.monotonic_ms);
         *published = snapshot;
     }
 }

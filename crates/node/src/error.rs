@@ -34,6 +34,9 @@ pub enum Error {
     /// The WAL of a new data directory cannot be written.
     #[error("cannot create the WAL: {0}")]
     FirstStart(delmora_storage::WalError),
+    /// `delmora init` was run for a key that has signed.
+    #[error("this key has signed on this network, as {} records; after a lost disk, start without `delmora init`", .0.display())]
+    KeyHasSigned(PathBuf),
     /// The peer listener cannot start.
     #[error(transparent)]
     Network(#[from] delmora_network::StartError),

@@ -10,6 +10,7 @@ use delmora_core::{Report, Retirement};
 pub(crate) use self::progress::{NonVoters, get_network_slot};
 use self::progress::{describe_progress, describe_unknown_set, get_stall};
 pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
+use crate::signing_status::describe_signing_state;
 use crate::state::SharedState;
 
 /// A disk counts as hung when an operation takes this long. It is below `HALT_THRESHOLD`, so that
@@ -30,8 +31,6 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         state
             .get_disk_failure()
             .map(|failure| format!("disk failing: {failure}")),
-        has_duplicate_key(state)
-            .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
         // Replacing another disk now could destroy the last copies of these blocks.
         (missing_block_count > 0
@@ -42,8 +41,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
                 describe_holders(report)
             )
         }),
-        describe_signing_floor(report),
-        describe_boot_wait(report),
+        describe_signing_state(report, &state.config_file),
         report
             .retirement
             .map(|retirement| describe_retirement(retirement).to_owned()),
@@ -100,36 +98,6 @@ fn describe_holders(report: &Report) -> String {
         report.count_holders(),
         report.peers.len()
     )
-}
-
-fn describe_boot_wait(report: &Report) -> Option<String> {
-    (report.boot_wait_ms > 0).then(|| {
-        format!(
-            "waiting after a boot: check the clocks, which are accepted within {} s",
-            report.boot_wait_ms.div_ceil(1_000)
-        )
-    })
-}
-
-fn describe_signing_floor(report: &Report) -> Option<String> {
-    let Report {
-        signing_floor,
-        finalized,
-        ..
-    } = report;
-    if report.is_awaiting_floor {
-        return Some(
-            "awaiting signing floor: data_dir is empty, damaged or restored, and too few intact peers have answered \
-             (if the validator set has changed, list current validators in bootstrap_peers; \
-             only if this key has never signed, remove data_dir and run `delmora init`)"
-                .into(),
-        );
-    }
-    (finalized < signing_floor).then(|| {
-        format!(
-            "below signing floor: finalized_slot is {finalized}, signing_floor is {signing_floor}"
-        )
-    })
 }
 
 pub(crate) fn describe_retirement(retirement: Retirement) -> &'static str {

@@ -5,7 +5,7 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use delmora_core::{CheckScope, Input};
+use delmora_core::{CheckScope, Input, Resume, ResumeRefusal};
 use delmora_network::Permit;
 use delmora_types::{Assertion, Configuration, SignatureSet, Transfer};
 use tokio::sync::oneshot;
@@ -27,6 +27,7 @@ pub(crate) enum Command {
         assertion: Assertion,
         attested: oneshot::Sender<SignatureSet>,
     },
+    Resume(Resume, oneshot::Sender<Result<(), ResumeRefusal>>),
     Stop,
 }
 

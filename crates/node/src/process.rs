@@ -3,6 +3,7 @@
 use std::time::Duration;
 use std::{panic, process, thread};
 
+use nix::libc;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
@@ -20,12 +21,12 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A panic on any thread aborts the process, because the other threads would carry on without it.
 pub fn run_validator(config: &Config) -> Result<(), Error> {
     install_panic_hook();
+    log_signals(list_auxiliary_signals().chain([(libc::SIGHUP, "SIGHUP")]))?;
     let termination = watch_termination_signals()?;
     let runtime = build_runtime()?;
-    let mut hangup = register_signal(&runtime, SignalKind::hangup())?;
-    let (clock, mut config) = (Clock::new(), config.clone());
+    let mut config = config.clone();
     if std::env::var_os("DELMORA_SKIP_BOOT_WAIT").is_none() {
-        config.consensus.start_uptime_ms = Some(clock.get_uptime_ms(clock.get_now()));
+        config.consensus.start_uptime_ms = Some(Clock::new().get_now().monotonic_ms);
     }
     let result = runtime.block_on(async {
         // `spawn_blocking` panics if it has no thread and cannot start one. With this thread, jobs
@@ -34,11 +35,6 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
         let validator = Validator::start(&config).await?;
         // The chain's threads have started, so only those of the API inherit this.
         lower_thread_priority();
-        tokio::spawn(async move {
-            while hangup.recv().await.is_some() {
-                tracing::info!("received SIGHUP");
-            }
-        });
         validator.serve_until(async { _ = termination.await }).await
     });
     // An abandoned API request must not delay the exit.
@@ -68,7 +64,7 @@ fn build_runtime() -> Result<Runtime, Error> {
         // At a thread limit, a thread that has exited cannot be replaced.
         .thread_keep_alive(Duration::MAX)
         // At a higher priority than the verification of blocks, admission would starve the chain
-        // that it feeds (`journal/api-overload.md`).
+        // that it feeds.
         .on_thread_start(lower_thread_priority)
         .build()
         .map_err(Error::for_resource("the async runtime"))
@@ -77,6 +73,47 @@ fn build_runtime() -> Result<Runtime, Error> {
 fn register_signal(runtime: &Runtime, kind: SignalKind) -> Result<Signal, Error> {
     let _context = runtime.enter();
     signal(kind).map_err(Error::for_resource("a signal handler"))
+}
+
+/// Lists the signals that terminate a process by default, but that tools send for other purposes,
+/// such as log rotation. With SIGXFSZ handled, a write beyond the limit fails like one to a full disk.
+fn list_auxiliary_signals() -> impl Iterator<Item = (i32, &'static str)> {
+    let real_time =
+        (libc::SIGRTMIN()..=libc::SIGRTMAX()).map(|number| (number, "a real-time signal"));
+    [
+        (libc::SIGUSR1, "SIGUSR1"),
+        (libc::SIGUSR2, "SIGUSR2"),
+        (libc::SIGALRM, "SIGALRM"),
+        (libc::SIGVTALRM, "SIGVTALRM"),
+        (libc::SIGPROF, "SIGPROF"),
+        (libc::SIGIO, "SIGIO"),
+        (libc::SIGPWR, "SIGPWR"),
+        (libc::SIGSTKFLT, "SIGSTKFLT"),
+        (libc::SIGXFSZ, "SIGXFSZ"),
+    ]
+    .into_iter()
+    .chain(real_time)
+}
+
+/// Makes the process log SIGUSR1 and similar signals, instead of terminating. SIGHUP is not among them.
+pub fn ignore_auxiliary_signals() -> Result<(), Error> {
+    log_signals(list_auxiliary_signals())
+}
+
+fn log_signals(signals: impl Iterator<Item = (i32, &'static str)>) -> Result<(), Error> {
+    let runtime = build_runtime()?;
+    for (number, name) in signals {
+        let mut listener = register_signal(&runtime, SignalKind::from_raw(number))?;
+        runtime.spawn(async move {
+            while listener.recv().await.is_some() {
+                tracing::info!(number, "received {name}, which is ignored");
+            }
+        });
+    }
+    let builder = thread::Builder::new().name("signal-log".to_owned());
+    (builder.spawn(move || runtime.block_on(std::future::pending::<()>())))
+        .map(drop)
+        .map_err(Error::for_resource("a thread"))
 }
 
 /// Returns a channel that completes at SIGTERM or SIGINT. These have their own thread, so that

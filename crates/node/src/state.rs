@@ -1,6 +1,7 @@
 //! What the runtime's threads publish for each other, for the API and for the metrics.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -55,6 +56,8 @@ pub(crate) struct Tip {
 pub(crate) struct SharedState {
     pub genesis: Genesis,
     pub own_index: ValidatorIndex,
+    /// See [`crate::Config::config_file`].
+    pub config_file: PathBuf,
     pub reader: LedgerReader,
     pub metrics: Metrics,
     pub core: Mutex<CoreSnapshot>,
@@ -80,6 +83,7 @@ impl SharedState {
     pub fn new(
         genesis: Genesis,
         own_index: ValidatorIndex,
+        config_file: PathBuf,
         reader: LedgerReader,
         link: ChainLink,
         membership: Membership,
@@ -87,6 +91,7 @@ impl SharedState {
         let watchdog = Watchdog::default();
         Self {
             own_index,
+            config_file,
             reader,
             metrics: Metrics::new(),
             core: Mutex::default(),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use delmora_api::{Api, Limits, Server};
-use delmora_core::Setup;
+use delmora_core::{RuntimeRecord, Setup};
 use delmora_network::Network;
 use delmora_persistence::{Recovered, log_first_start, recover_replica};
 use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
@@ -14,10 +14,8 @@ use parking_lot::RwLock;
 use crate::attester::start_attesters;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
-use crate::clock_record::ClockRecorder;
 use crate::consensus::{ConsensusLoop, Sinks, build_topology};
 use crate::copy_detection::{mark_copied_wal, renew_origin};
-use crate::floor_override::forward_overrides;
 use crate::history::HistoryServer;
 use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
@@ -25,7 +23,9 @@ use crate::jobs::JobPool;
 use crate::ledger::start_ledger;
 use crate::memory::list_memory_budgets;
 use crate::metrics::build_registry;
+use crate::operator_request::serve_operator_requests;
 use crate::repair::start_repair;
+use crate::runtime_record::{RuntimeRecordFiles, hash_data_directory, list_runtime_record_paths};
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::Threads;
 use crate::wal::WalWriter;
@@ -39,7 +39,6 @@ pub struct Validator {
     threads: Threads,
     state: Arc<SharedState>,
     inbox: Inbox,
-    clock_recorder: ClockRecorder,
     directory: DataDirectory,
 }
 
@@ -55,7 +54,7 @@ impl Validator {
         config: &Config,
         defaults: LedgerOptions,
     ) -> Result<Self, Error> {
-        let (setup, keys) = load_setup(config)?;
+        let (mut setup, keys) = load_setup(config)?;
         let genesis = Genesis::clone(&setup.genesis);
         let directory = DataDirectory::open(
             &config.data_dir,
@@ -63,6 +62,9 @@ impl Validator {
             &keys.get_public_key(),
         )?;
         mark_copied_wal(&directory)?;
+        let runtime_records = open_runtime_records(&setup);
+        let data_directory_hash = hash_data_directory(directory.get_path());
+        setup.runtime_record = runtime_records.read_record(data_directory_hash);
         let server = Server::bind(&config.api).await?;
 
         let options = LedgerOptions {
@@ -85,7 +87,6 @@ impl Validator {
         let (inbox, commands) = Inbox::new();
 
         let clock = Clock::new();
-        let (clock_recorder, start_time) = ClockRecorder::open(directory.get_root(), clock);
         let Recovered {
             replica,
             wal,
@@ -96,13 +97,14 @@ impl Validator {
             &directory,
             &ledger,
             WalOptions::default(),
-            start_time,
+            clock.get_now(),
             |_| {},
         )?;
         let tip = ledger.get_reader().get_state().get_link();
         let state = Arc::new(SharedState::new(
             genesis.clone(),
             setup.index,
+            config.config_file.clone(),
             ledger.get_reader(),
             tip,
             replica.get_membership().clone(),
@@ -137,6 +139,8 @@ impl Validator {
         drop(pending_transfers);
 
         let sinks = Sinks {
+            runtime_records,
+            data_directory_hash,
             network: network.get_handle(),
             wal: WalWriter::start(
                 &mut threads,
@@ -169,7 +173,6 @@ impl Validator {
             threads,
             state,
             inbox,
-            clock_recorder,
             directory,
         })
     }
@@ -189,15 +192,13 @@ impl Validator {
             threads,
             state,
             inbox,
-            clock_recorder,
             directory,
         } = self;
         let shutdown = async {
             tokio::select! {
                 () = shutdown => {}
                 _ = state.stop_reason.wait() => {}
-                () = clock_recorder.record_changes(&state) => {}
-                () = forward_overrides(directory.get_root().get_path(), &state, &inbox) => {}
+                () = serve_operator_requests(directory.get_root().get_path(), &state, &inbox) => {}
             }
         };
         server.serve(api, shutdown).await;
@@ -220,9 +221,25 @@ impl Validator {
 pub fn initialize_data_directory(config: &Config) -> Result<(), Error> {
     let (setup, keys) = load_setup(config)?;
     let network_id = setup.genesis.get_network_id();
+    let mut runtime_records = open_runtime_records(&setup);
+    let is_empty = std::fs::read_dir(&config.data_dir).map_or(true, |entries| entries.count() == 0);
+    if let Some(path) = runtime_records.find_signing_record().filter(|_| is_empty) {
+        return Err(Error::KeyHasSigned(path.to_owned()));
+    }
     let directory = DataDirectory::create(&config.data_dir, &network_id, &keys.get_public_key())?;
     mark_copied_wal(&directory)?;
-    log_first_start(&directory).map_err(Error::FirstStart)
+    log_first_start(&directory).map_err(Error::FirstStart)?;
+    let data_directory_hash = hash_data_directory(directory.get_path());
+    runtime_records.write_record(data_directory_hash, RuntimeRecord::FIRST_START);
+    Ok(())
+}
+
+fn open_runtime_records(setup: &Setup) -> RuntimeRecordFiles {
+    let (network_id, key) = (
+        setup.genesis.get_network_id(),
+        setup.secret_key.get_public_key(),
+    );
+    RuntimeRecordFiles::open(list_runtime_record_paths(&network_id, &key))
 }
 
 fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
@@ -248,6 +265,7 @@ fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
         signer: keys.clone(),
         config: config.consensus.clone(),
         nonce: rand::random(),
+        runtime_record: None,
     };
     Ok((setup, keys))
 }

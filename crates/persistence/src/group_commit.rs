@@ -99,7 +99,7 @@ impl GroupWriter {
             payload.encode(&mut bytes);
             self.wal.append(retain_through.0, &bytes)?;
             if let Payload::Record(Record::Rejoin(state)) = payload {
-                self.is_loss_overridden = state.is_floor_overridden && !state.is_state_lost;
+                self.is_loss_overridden = state.is_override_in_effect();
             }
             self.unappended_payloads.pop_front();
         }

@@ -259,6 +259,7 @@ mod tests {
             trusted_configuration: None,
             config: Config::default(),
             nonce: [0; 32],
+            runtime_record: None,
         };
         let now = Now {
             monotonic_ms: 0,

@@ -99,7 +99,7 @@ impl Simulation {
             }
             BankTask::AdmitRequest(validator, caller, request) => {
                 match self.find_crash(validator) {
-                    Some(Crash::Kill) => {
+                    Some(Crash::Kill | Crash::Reboot) => {
                         self.send_response(validator, caller, Err(Failure::Unavailable))
                     }
                     Some(Crash::PowerLoss) => {}

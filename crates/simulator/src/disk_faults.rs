@@ -45,11 +45,17 @@ impl Simulation {
                 .and_then(|process| process.files.as_ref());
             let _ = files.map(|files| files.ledger.run_step(BackgroundTask::ArchiveSync));
         }
-        self.crash_process(validator.to_usize(), Crash::PowerLoss);
+        let crash = match loss {
+            DiskLoss::VolumeRollback => Crash::Kill,
+            _ => Crash::PowerLoss,
+        };
+        self.crash_process(validator.to_usize(), crash);
         let node = &mut self.nodes[validator.to_usize()];
         match (loss, &node.backup) {
             (DiskLoss::Damage(..), _) => node.disk.file_system.clear_pending_faults(),
-            (DiskLoss::Rollback, Some(backup)) => node.disk = backup.create_backup(),
+            (DiskLoss::Rollback | DiskLoss::VolumeRollback, Some(backup)) => {
+                node.disk = backup.create_backup()
+            }
             (DiskLoss::MarkedRollback, Some(backup)) => {
                 node.disk = backup.create_backup();
                 node.disk.mark_wal_damaged().expect("a new disk works");

@@ -276,11 +276,15 @@ impl Simulation {
 
     fn perform_output(&mut self, node: NodeIndex, output: Output) -> Verdict {
         let Output {
+            runtime_record,
             records,
             sync,
             prune_through,
             actions,
         } = output;
+        if runtime_record.is_some() {
+            self.nodes[node].runtime_record = runtime_record;
+        }
         self.submit_wal_group(node, WalGroup::new(records, sync, prune_through))?;
         actions
             .into_iter()

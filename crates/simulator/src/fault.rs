@@ -17,7 +17,9 @@ pub struct FaultId(pub(crate) u64);
 pub enum Crash {
     /// Its sockets close. Writes that reached the kernel survive, unsynced.
     Kill,
-    /// Its peers notice nothing. Unsynced writes are lost or torn, and recovery may be interrupted
+    /// Like `Kill`, and the host boots, so its runtime record is lost.
+    Reboot,
+    /// The host boots too. Its peers notice nothing. Unsynced writes are lost or torn, and recovery may be interrupted
     /// by further power losses.
     PowerLoss,
 }
@@ -29,6 +31,8 @@ pub enum DiskLoss {
     Wipe,
     /// Restores the copy made by [`Simulation::create_backup`], or an empty disk if there is none.
     Rollback,
+    /// Like `Rollback`, on a host that does not boot.
+    VolumeRollback,
     /// Like `Rollback`, and the WAL is marked as a copy, as the node or the runbook does.
     MarkedRollback,
     /// One fault in the WAL or the archive.

@@ -36,6 +36,7 @@ mod operators;
 mod packet;
 mod queue;
 mod random;
+mod resume;
 mod scenario;
 mod selector;
 mod signing_history;

@@ -1,6 +1,6 @@
 //! Starting and stopping validator processes, and what a stop does to the disk.
 
-use delmora_core::{Ingress, LogEntry, Now, Record, Replica, Restorer, Setup};
+use delmora_core::{Ingress, LogEntry, Mutation, Now, Record, Replica, Restorer, Setup};
 use delmora_persistence::{Finalizer, Recovered, RecoveryError, WalGroup, recover_replica};
 use delmora_storage::{BackgroundTask, WalOptions};
 use delmora_types::Transfer;
@@ -130,7 +130,9 @@ impl Simulation {
     pub(crate) fn start_process(&mut self, node: NodeIndex) -> Verdict {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].is_honest);
         let mut config = self.scenario.configs[validator.to_usize()].clone();
-        config.ignores_lost_state = !is_honest;
+        if !is_honest {
+            config.mutation = Some(Mutation::IgnoreLostState);
+        }
         self.nodes[node].overridden_slot = None;
         let joining = self.scenario.get_joining_validators();
         let setup = Setup {
@@ -150,10 +152,14 @@ impl Simulation {
             signer: self.keyring.signers[validator.to_usize()].clone(),
             config,
             nonce: self.random.random(),
+            runtime_record: self.nodes[node].runtime_record,
         };
         let ingress = Ingress::new(&setup);
-        let monotonic_offset_ms =
+        let boot_offset_ms =
             sample_choice(&mut self.random, &[0, 1_000_000]) - self.queue.now_ms as i64;
+        let monotonic_offset_ms = self.nodes[node]
+            .monotonic_offset_ms
+            .unwrap_or(boot_offset_ms);
         let now = self.read_clocks(node, monotonic_offset_ms);
         let Restart {
             replica,
@@ -218,7 +224,15 @@ impl Simulation {
 
     /// Stops the process at a random point of its pending writes, and returns its replica.
     pub(crate) fn crash_process(&mut self, node: NodeIndex, crash: Crash) -> Option<Replica> {
-        let mut process = self.nodes[node].process.take()?;
+        let host = &mut self.nodes[node];
+        if let Some(process) = &host.process {
+            host.monotonic_offset_ms = Some(process.monotonic_offset_ms);
+        }
+        if crash != Crash::Kill {
+            (host.runtime_record, host.monotonic_offset_ms) = (None, None);
+        }
+        host.awaits_resume_since_ms = None;
+        let mut process = host.process.take()?;
         self.nodes[node].incarnation += 1;
         if self.nodes[node].is_honest {
             self.summary.add_events(&process.replica);

@@ -22,6 +22,7 @@ impl Simulation {
     /// Requires that `validators` finalize a slot that nobody has signed for yet, and then, with the
     /// load stopped, every transfer that they accepted.
     pub fn require_progress(&mut self, validators: ValidatorSet) -> Verdict {
+        self.attended = validators;
         let signed_slots = self
             .scenario
             .get_validators()
@@ -35,6 +36,7 @@ impl Simulation {
         let was_load_running = std::mem::take(&mut self.workload.is_running);
         self.require_resolved_transfers(validators)?;
         self.workload.is_running = was_load_running;
+        self.attended = ValidatorSet::default();
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{FairQueue, Ingress, Input, Lane, Membership, Replica, ReplyCredits};
+use delmora_core::{
+    FairQueue, Ingress, Input, Lane, Membership, Replica, ReplyCredits, RuntimeRecord,
+};
 use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
 use delmora_storage::{Ledger, MemoryFileSystem};
 use delmora_types::governance::TrustedConfiguration;
@@ -38,6 +40,12 @@ pub(crate) struct Node {
     pub verified_configuration: u64,
     /// The slot of the last override that the running process received.
     pub overridden_slot: Option<Slot>,
+    /// The content of the host's tmpfs, which a boot empties.
+    pub runtime_record: Option<RuntimeRecord>,
+    /// The monotonic clock of the last process minus the virtual clock, unless the host has booted since.
+    pub monotonic_offset_ms: Option<i64>,
+    /// Since when the running process has asked for `delmora resume`.
+    pub awaits_resume_since_ms: Option<u64>,
     /// Counts crashes.
     pub incarnation: u32,
     pub process: Option<Process>,

@@ -474,6 +474,7 @@ impl Simulation {
             &mut self.random,
         );
         self.replace_faults(Fault::Crash(down, Crash::PowerLoss))?;
+        self.attended = validators - faulty - down;
         self.require_planned_changes()?;
         self.require_progress(self.get_latest_validators() - faulty - down)?;
         self.end_all_faults()?;

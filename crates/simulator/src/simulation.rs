@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use delmora_core::{Event, Footprint, Report};
+use delmora_core::{Event, Footprint, Report, RuntimeRecord};
 use delmora_storage::{MemoryFileSystem, StorageStatus};
 use delmora_types::{Checkpoint, FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
@@ -42,6 +42,8 @@ pub struct Simulation {
     pub(crate) faults: Vec<(FaultId, Fault)>,
     /// The largest forward step of more than `f` clocks at once. Timestamps may follow it.
     pub(crate) max_common_clock_lead_ms: u64,
+    /// The validators that must make progress. Their operators run `delmora resume` where R6.1 requires it.
+    pub(crate) attended: ValidatorSet,
     pub(crate) adversary: Adversary,
     pub(crate) chain: Chain,
     pub(crate) history: SigningHistory,
@@ -96,6 +98,9 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             complete_through: Slot(0),
             verified_configuration: 0,
             overridden_slot: None,
+            runtime_record: Some(RuntimeRecord::FIRST_START),
+            monotonic_offset_ms: None,
+            awaits_resume_since_ms: None,
             incarnation: 0,
             process: None,
             published: Slot(0),
@@ -124,6 +129,7 @@ impl Simulation {
             operators: Operators::default(),
             faults: Vec::new(),
             max_common_clock_lead_ms: 0,
+            attended: ValidatorSet::default(),
             adversary: Adversary::default(),
             chain: Chain::new(&keyring),
             history: SigningHistory::new(&scenario),
@@ -175,6 +181,7 @@ impl Simulation {
                 Task::SubmitTransfers => {
                     self.generate_submission();
                     self.run_operators()?;
+                    self.resume_where_required();
                 }
                 Task::Bank(task) => self.perform_bank_task(*task),
             }
@@ -209,6 +216,9 @@ impl Simulation {
             None => "down".to_owned(),
             Some(report) if report.is_awaiting_floor => {
                 format!("{} awaiting floor", report.finalized)
+            }
+            Some(report) if report.resume_prompt.is_some() => {
+                format!("{} awaiting resume", report.finalized)
             }
             Some(report) if !report.is_ready => format!("{} rejoining", report.finalized),
             Some(report) => report.finalized.to_string(),

@@ -51,7 +51,10 @@ fn an_earlier_step_does_not_admit_a_later_one() {
 fn a_backward_step_and_its_reversal_apply_at_once() {
     let mut clock = create_clock();
     for (monotonic_ms, offset_ms) in [(1_000, 0), (2_000, 0), (HOUR_MS, HOUR_MS)] {
-        assert_eq!(read_offset_ms(&mut clock, monotonic_ms, offset_ms), offset_ms);
+        assert_eq!(
+            read_offset_ms(&mut clock, monotonic_ms, offset_ms),
+            offset_ms
+        );
     }
 }
 
@@ -61,7 +64,10 @@ fn a_drift_of_500_ppm_is_followed_for_ten_years() {
     // A time client that only steps corrects 0.9 s every half hour.
     for monotonic_ms in (0..10 * YEAR_MS).step_by(HOUR_MS as usize / 2) {
         let offset_ms = HOUR_MS + monotonic_ms / 2_000;
-        assert_eq!(read_offset_ms(&mut clock, monotonic_ms, offset_ms), offset_ms);
+        assert_eq!(
+            read_offset_ms(&mut clock, monotonic_ms, offset_ms),
+            offset_ms
+        );
     }
 }
 

@@ -143,6 +143,8 @@ impl Replica {
         context.set_state(state);
         self.discard_contradicted_proofs();
         self.apply_membership();
+        let timestamp_ms = finalized.block.get_header().timestamp_ms;
+        (self.rejoin).handle_finalized_block(&mut self.context, &mut self.outbox, timestamp_ms);
         let context = &self.context;
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
@@ -159,7 +161,8 @@ impl Replica {
     /// R11: has the ledger skip to `verified`, after the blocks that it was handed before.
     pub(super) fn install_state(&mut self, verified: VerifiedState) {
         // R6.3 relies on every validator holding the certificate of its finalized slot.
-        self.peer_watermarks.record_certificate(&verified.tip.certificate);
+        self.peer_watermarks
+            .record_certificate(&verified.tip.certificate);
         self.context.chain.delivered = verified.tip.link.slot;
         self.outbox
             .emit_after_sync(Action::InstallState(verified.into()));
@@ -174,6 +177,7 @@ impl Replica {
         self.context.set_state(state);
         self.discard_contradicted_proofs();
         self.apply_membership();
+        (self.rejoin).expire_override(&mut self.context, &mut self.outbox);
         let configuration = self.context.chain.state.get_configuration();
         (self.origin).apply_configuration(&self.context, configuration);
         while let Some(slot) = self

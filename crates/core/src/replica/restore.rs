@@ -13,7 +13,10 @@ use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
 use crate::outbox::Outbox;
-use crate::recovery::{PeerWatermarks, Rejoin, RestoredRejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
+use crate::recovery::{
+    PeerWatermarks, Rejoin, RestoredRejoin, Server, StateExchange, StatusSchedule, Synchronizer,
+    verify_proofs,
+};
 use crate::routing::Router;
 use crate::{Mutation, Now, Record, Setup};
 
@@ -79,7 +82,8 @@ impl Restorer {
         replica.apply_membership();
         Self {
             replica,
-            nonce, rejoin,
+            nonce,
+            rejoin,
             submitted: RestoredTransfers::default(),
         }
     }
@@ -144,9 +148,9 @@ impl Restorer {
             }
             Record::Override(record) => self.rejoin.floor_override = Some(record),
             Record::PeerWatermarks(watermarks) => {
-                watermarks
-                    .into_iter()
-                    .for_each(|(peer, watermark)| peer_watermarks.record_watermark(peer, watermark));
+                watermarks.into_iter().for_each(|(peer, watermark)| {
+                    peer_watermarks.record_watermark(peer, watermark)
+                });
             }
             record => {
                 let slot = slot.expect("the remaining records belong to a slot");

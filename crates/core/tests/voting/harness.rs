@@ -52,6 +52,7 @@ impl Harness {
                 ..Config::default()
             },
             nonce,
+            runtime_record: None,
         };
         let ingress = Ingress::new(&setup);
         let mut restorer = Restorer::new(

@@ -13,6 +13,7 @@ use super::describe_holders;
 use super::progress::{
     NonVoters, describe_unknown_set, describe_validators, get_network_slot, get_stall,
 };
+use crate::signing_status::describe_clock_step;
 use crate::state::SharedState;
 
 fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<ValidatorIndex> {
@@ -82,6 +83,7 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         },
         (non_voters.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
         (report.count_holders() < configuration.get_quorum()).then(|| describe_holders(&report)),
+        describe_clock_step(&report, &state.config_file),
         describe_validators("banned", &banned),
         describe_validators("duplicate key", &duplicate_key),
         storage

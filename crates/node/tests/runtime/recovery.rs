@@ -4,7 +4,9 @@ use std::fs;
 use std::path::PathBuf;
 
 use delmora_core::StopReason;
-use delmora_node::{Error, Validator, initialize_data_directory, request_floor_override};
+use delmora_node::{
+    Error, OperatorRequest, Validator, initialize_data_directory, send_operator_request,
+};
 use delmora_storage::{ArchiveReader, SLOTS_PER_SEGMENT};
 use delmora_types::{Slot, Transfer};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -180,8 +182,9 @@ async fn more_than_f_lost_disks_halt_until_floor_is_overridden() {
     let halted_slot = cluster.fetch_status(0).await.finalized_slot;
 
     let data_path = cluster.get_data_path(2).to_owned();
-    let request = move || request_floor_override(&data_path, halted_slot, WAIT_TIMEOUT);
-    assert!(tokio::task::spawn_blocking(request).await.unwrap().unwrap());
+    let request = OperatorRequest::OverrideSigningFloor(halted_slot);
+    let send_request = move || send_operator_request(&data_path, request, WAIT_TIMEOUT);
+    (tokio::task::spawn_blocking(send_request).await.unwrap()).unwrap();
     assert!(cluster.finalize_transfer(0, &cluster.sign_transfer()).await > halted_slot);
     cluster
         .wait_for_text(3, "/metrics", "\ndelmora_ready 1")

@@ -12,9 +12,12 @@ use delmora_simulator::{
 use delmora_types::{Slot, ValidatorIndex};
 use strum::IntoEnumIterator;
 
+use crate::fault_cases::clocks::reboot_into_a_lasting_step;
 use crate::fault_cases::history_holders::hand_over_to_a_set_without_cold_stores;
 use crate::fault_cases::index_repair::lose_index_tables_in_turn;
-use crate::fault_cases::lost_quorum::wipe_current_quorum;
+use crate::fault_cases::lost_quorum::{
+    restore_snapshots_of_current_quorum, restore_volumes_of_current_quorum, wipe_current_quorum,
+};
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
 use crate::fault_cases::state_sync::{
     restore_among_f_plus_1_byzantine_peers, restore_from_a_lying_neighbour,
@@ -133,7 +136,19 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Detector::Schedule(deliver_messages_above_the_window),
             Invariant::Liveness,
         ),
-        Mutation::TrustEmptyDirectory => (
+        Mutation::SkipSilentPeers => (
+            Detector::Schedule(restore_snapshots_of_current_quorum),
+            Invariant::Agreement,
+        ),
+        Mutation::TrustWalBehindRecord => (
+            Detector::Schedule(restore_volumes_of_current_quorum),
+            Invariant::Agreement,
+        ),
+        Mutation::TrustBootClock => (
+            Detector::Schedule(reboot_into_a_lasting_step),
+            Invariant::Validity,
+        ),
+        Mutation::TrustEmptyDirectory | Mutation::IgnoreLostState => (
             Detector::Schedule(wipe_current_quorum),
             Invariant::ExactlyOnce,
         ),

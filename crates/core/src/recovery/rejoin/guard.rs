@@ -9,7 +9,8 @@ use crate::message::{Position, Watermark};
 use crate::outbox::Outbox;
 use crate::signing_state::Trigger;
 use crate::{
-    Event, FloorOverride, Mutation, OverrideStatus, Record, RejoinState, RuntimeRecord, SigningState,
+    Event, FloorOverride, Mutation, OverrideStatus, Record, RejoinState, RuntimeRecord,
+    SigningState,
 };
 
 pub(super) struct SigningGuard {
@@ -165,9 +166,11 @@ impl SigningGuard {
 
     fn log_override(&mut self, context: &Context, outbox: &mut Outbox, status: OverrideStatus) {
         // An override of release 0.4.0 that was never disputed leaves the WAL readable by that release.
-        let Some(record) = self.floor_override.as_mut().filter(|record| {
-            record.time_ms != u64::MAX || status == OverrideStatus::Disputed
-        }) else {
+        let Some(record) = self
+            .floor_override
+            .as_mut()
+            .filter(|record| record.time_ms != u64::MAX || status == OverrideStatus::Disputed)
+        else {
             return;
         };
         record.status = status;
@@ -209,7 +212,11 @@ impl SigningGuard {
     }
 
     /// Returns `None` until this process signs: an earlier record would vouch for a stale WAL.
-    pub fn build_runtime_record(&self, context: &Context, outbox: &Outbox) -> Option<RuntimeRecord> {
+    pub fn build_runtime_record(
+        &self,
+        context: &Context,
+        outbox: &Outbox,
+    ) -> Option<RuntimeRecord> {
         let durable = outbox.durable_watermark.map(|watermark| watermark.position);
         Some(RuntimeRecord {
             position: durable.or(self.verified_position)?,

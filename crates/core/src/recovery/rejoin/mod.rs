@@ -17,8 +17,8 @@ use crate::message::{Position, RejoinAnswer, Status, Watermark};
 use crate::outbox::Outbox;
 use crate::signing_state::Trigger;
 use crate::{
-    FloorOverride, Mutation, RejoinState, Resume, ResumeReason, ResumeRefusal, RuntimeRecord,
-    SigningState, Unsynchronized,
+    FloorOverride, Mutation, RejoinState, Resume, ResumePrompt, ResumeReason, ResumeRefusal,
+    RuntimeRecord, SigningState, Unsynchronized,
 };
 
 /// What the WAL and the host hold of earlier processes.
@@ -178,8 +178,12 @@ impl Rejoin {
 
     /// R6.4: once the chain is past the slots that could confirm it, a disputed override is a loss.
     pub fn expire_override(&mut self, context: &mut Context, outbox: &mut Outbox) {
-        let (finalized, window) = (context.chain.get_finalized(), context.get_parameters().window);
-        if (self.guard.get_override()).is_some_and(|record| finalized >= record.get_last_slot(window))
+        let (finalized, window) = (
+            context.chain.get_finalized(),
+            context.get_parameters().window,
+        );
+        if (self.guard.get_override())
+            .is_some_and(|record| finalized >= record.get_last_slot(window))
         {
             let trigger = match self.get_state() {
                 SigningState::OverrideDisputed => Trigger::LossDetected,
@@ -258,8 +262,8 @@ impl Rejoin {
     /// that the operator named.
     fn is_override_due(&self, context: &Context) -> bool {
         let chain = &context.chain;
-        let is_blocked =
-            self.get_state().is_awaiting_floor() || self.get_signing_floor() > chain.get_finalized();
+        let is_blocked = self.get_state().is_awaiting_floor()
+            || self.get_signing_floor() > chain.get_finalized();
         is_blocked
             && (context.config.is_mutated(Mutation::IgnoreLostState)
                 || (context.overridden_slot == Some(chain.get_finalized())
@@ -290,22 +294,31 @@ impl Rejoin {
         self.handshake.list_required_validators(context)
     }
 
-    /// Lists what a [`Resume`] would resolve now.
-    pub fn list_resume_reasons(&self, context: &Context, is_syncing: bool) -> Vec<ResumeReason> {
+    /// Returns `None` unless a [`Resume`] would resolve something now.
+    pub fn build_resume_prompt(&self, context: &Context, is_syncing: bool) -> Option<ResumePrompt> {
         let mut reasons = Vec::new();
         if context.committee.is_legacy() {
-            return reasons;
+            return None;
         }
         if !self.is_verified && !is_syncing && self.has_caught_up(context) {
             let silent = self.list_required_validators(context);
             reasons.extend((!silent.is_empty()).then_some(ResumeReason::SilentValidators(silent)));
-            if let Err(Unsynchronized::FarAheadOfChain { lead_ms }) = context.get_cluster_time_ms() {
+            if let Err(Unsynchronized::FarAheadOfChain { lead_ms }) = context.get_cluster_time_ms()
+            {
                 reasons.push(ResumeReason::FarAheadOfChain { lead_ms });
             }
         }
-        let step_ms = context.clock.get_held_step_ms().filter(|_| self.is_verified);
+        let step_ms = context
+            .clock
+            .get_held_step_ms()
+            .filter(|_| self.is_verified);
         reasons.extend(step_ms.map(|step_ms| ResumeReason::ClockStep { step_ms }));
-        reasons
+        let resume = Resume {
+            slot: context.chain.get_finalized(),
+            chain_hash: context.chain.get_tip().chain_hash,
+            time_ms: context.now.wall_ms,
+        };
+        (!reasons.is_empty()).then_some(ResumePrompt { resume, reasons })
     }
 
     /// Logs again all that must outlive a prune through `slot`.
@@ -323,8 +336,11 @@ impl Rejoin {
         context: &Context,
         outbox: &Outbox,
     ) -> Option<RuntimeRecord> {
-        let record = (self.guard.build_runtime_record(context, outbox))
-            .filter(|record| !self.stored_record.is_some_and(|stored| stored.covers(record)))?;
+        let record = (self.guard.build_runtime_record(context, outbox)).filter(|record| {
+            !self
+                .stored_record
+                .is_some_and(|stored| stored.covers(record))
+        })?;
         Some(*self.stored_record.insert(record))
     }
 }

@@ -1,8 +1,10 @@
 //! Wall clocks step.
 
+use delmora_core::ResumeReason;
 use delmora_simulator::{Crash, Fault, Scenario, Simulation, ValidatorSet, Verdict};
 use delmora_types::ValidatorIndex;
 
+use super::resume::list_resume_reasons;
 use crate::support::{SLOT_MS, Steps, configure_validators, start_default_network, start_network};
 
 /// Requires no stall over 1.5 s, and a slot count within 4 of the elapsed slot intervals.
@@ -67,14 +69,13 @@ fn a_short_forward_step_of_all_clocks_never_reaches_the_chain() -> Verdict {
     simulation.require_full_recovery()
 }
 
-/// A simulated start accepts its wall clock, as a start after a reboot does.
 #[test]
 fn a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain() -> Verdict {
     let mut simulation = start_default_network()?;
     let mut steps = Vec::new();
     for validator in simulation.get_all().iter() {
         let (validators, offset_ms) = (validator.into(), HOUR_MS);
-        let crash = simulation.start_fault(Fault::Crash(validators, Crash::Kill))?;
+        let crash = simulation.start_fault(Fault::Crash(validators, Crash::Reboot))?;
         steps.push(simulation.start_fault(Fault::ClockStep {
             validators,
             offset_ms,
@@ -89,7 +90,7 @@ fn a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain() -> Verdict {
     simulation.require_full_recovery()
 }
 
-/// Each start of a validator is a boot of its host.
+/// Each validator starts as soon as its host has booted.
 fn start_booting_network(validator_count: usize) -> Verdict<Simulation> {
     let scenario = configure_validators(Scenario::new(1, validator_count), |config| {
         config.start_uptime_ms = Some(0)
@@ -97,21 +98,21 @@ fn start_booting_network(validator_count: usize) -> Verdict<Simulation> {
     start_network(scenario, 3_000)
 }
 
-/// `rebooted_count` hosts boot with clocks that are an hour ahead. After `duration_ms` they are
+/// `rebooted_count` hosts boot with clocks that are `offset_ms` ahead. After `duration_ms` they are
 /// corrected, 2 s apart.
 fn reboot_into_wrong_clocks(
-    validator_count: usize,
+    mut simulation: Simulation,
     rebooted_count: usize,
+    offset_ms: i64,
     duration_ms: u64,
 ) -> Verdict {
-    let mut simulation = start_booting_network(validator_count)?;
     let rebooted = ValidatorSet::from(0..rebooted_count);
-    let crash = simulation.start_fault(Fault::Crash(rebooted, Crash::Kill))?;
+    let crash = simulation.start_fault(Fault::Crash(rebooted, Crash::Reboot))?;
     let mut steps = Vec::new();
     for validator in rebooted.iter() {
         steps.push(simulation.start_fault(Fault::ClockStep {
             validators: validator.into(),
-            offset_ms: HOUR_MS,
+            offset_ms,
         })?);
     }
     simulation.end_fault(crash)?;
@@ -132,7 +133,10 @@ fn reboot_into_wrong_clocks(
 #[test]
 fn a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain() -> Verdict {
     for (validator_count, rebooted_count) in [(1, 1), (4, 4), (7, 7), (4, 3), (7, 5)] {
-        reboot_into_wrong_clocks(validator_count, rebooted_count, 30_000)?;
+        for offset_ms in [HOUR_MS / 2, HOUR_MS] {
+            let simulation = start_booting_network(validator_count)?;
+            reboot_into_wrong_clocks(simulation, rebooted_count, offset_ms, 30_000)?;
+        }
     }
     Ok(())
 }
@@ -146,7 +150,7 @@ fn a_corrected_median_replaces_the_calibration_of_a_common_reboot() -> Verdict {
         });
         let mut booted_count = 2 * max_faults + 1;
         if has_restarted_process {
-            // This host keeps a correct clock and its uptime, so it rejoins with the wrong median.
+            // This host keeps a correct clock and its uptime, so it rejoins among the wrong clocks.
             booted_count -= 1;
             scenario.configs[booted_count].start_uptime_ms = Some(HOUR_MS as u64);
         }
@@ -155,6 +159,8 @@ fn a_corrected_median_replaces_the_calibration_of_a_common_reboot() -> Verdict {
         let stopped = simulation.get_all() - running;
         simulation.start_fault(Fault::Crash(stopped, Crash::Kill))?;
         let crash = simulation.start_fault(Fault::Crash(running, Crash::Kill))?;
+        let booted = ValidatorSet::from(0..booted_count);
+        simulation.run_with_fault(Fault::Crash(booted, Crash::Reboot), 0)?;
         let step_clocks = |validators| Fault::ClockStep {
             validators,
             offset_ms: HOUR_MS,
@@ -164,6 +170,8 @@ fn a_corrected_median_replaces_the_calibration_of_a_common_reboot() -> Verdict {
         simulation.end_fault(crash)?;
         simulation.run_for(20_000)?;
         simulation.end_fault(step)?;
+        // The stopped validators could prove a rollback, so the hosts with correct clocks are resumed.
+        simulation.resume_validators((max_faults..booted_count).into())?;
         simulation.wait_for_next_block(10_000)?;
         simulation.run_for(310_000)?;
         for validator in ValidatorSet::from(max_faults..running.len()).iter() {
@@ -175,29 +183,82 @@ fn a_corrected_median_replaces_the_calibration_of_a_common_reboot() -> Verdict {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/kb21-clock-step-at-restart.md`.
+/// The clocks are over an hour past the chain: an hour, and the second for which the hosts were down.
+pub fn reboot_into_a_lasting_step(scenario: Scenario) -> Verdict {
+    let scenario = configure_validators(scenario, |config| config.start_uptime_ms = Some(0));
+    reboot_into_wrong_clocks(start_network(scenario, 3_000)?, 4, HOUR_MS + 1_000, 310_000)
+}
+
 #[test]
-#[should_panic = "invariant: Validity, detail: \"timestamp of"]
-fn a_lasting_step_of_all_clocks_never_reaches_the_chain() {
-    reboot_into_wrong_clocks(4, 4, 310_000).unwrap();
+fn a_lasting_step_of_all_clocks_never_reaches_the_chain() -> Verdict {
+    reboot_into_a_lasting_step(Scenario::new(1, 4))
+}
+
+/// Steps each clock by its own fault, so that the invariant on timestamps allows no lead.
+fn step_each_clock(simulation: &mut Simulation, offset_ms: i64) -> Verdict {
+    simulation.get_all().iter().try_for_each(|validator| {
+        let validators = validator.into();
+        simulation
+            .start_fault(Fault::ClockStep {
+                validators,
+                offset_ms,
+            })
+            .map(drop)
+    })
+}
+
+#[test]
+fn neither_waiting_nor_restarts_nor_rolling_reboots_admit_a_step() -> Verdict {
+    for offset_ms in [60_000, HOUR_MS] {
+        let mut simulation = start_booting_network(4)?;
+        let all = simulation.get_all();
+        step_each_clock(&mut simulation, offset_ms)?;
+        simulation.set_load_running(false);
+        simulation.run_for(310_000)?;
+        simulation.run_with_fault(Fault::Crash(all, Crash::Kill), 100)?;
+        simulation.run_for(5_000)?;
+        for validator in all.iter() {
+            simulation.run_with_fault(Fault::Crash(validator.into(), Crash::Reboot), 100)?;
+            simulation.run_for(5_000)?;
+        }
+        require_steady_slots(&mut simulation)?;
+        assert!(get_clock_offset_ms(&simulation).abs_diff(-offset_ms) < 1_000);
+    }
+    Ok(())
+}
+
+#[test]
+fn f_plus_1_operators_confirm_a_step_of_all_clocks() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 3_000)?;
+    simulation.start_fault(step_all_clocks(&simulation, HOUR_MS))?;
+    simulation.resume_validators((0..1).into())?;
+    simulation.run_for(10_000)?;
+    let reasons = list_resume_reasons(&simulation, ValidatorIndex(3));
+    assert!(matches!(reasons[..], [ResumeReason::ClockStep { .. }]));
+    assert!(get_clock_offset_ms(&simulation).abs_diff(-HOUR_MS) < 100);
+    simulation.resume_validators((1..2).into())?;
+    simulation.run_for(20_000)?;
+    assert_eq!(list_resume_reasons(&simulation, ValidatorIndex(3)), []);
+    assert!(get_clock_offset_ms(&simulation).abs() < 100);
+    simulation.require_progress(simulation.get_all())
 }
 
 #[test]
 fn a_common_reboot_extends_an_outage_by_at_most_a_quarter() -> Verdict {
     const OUTAGE_MS: u64 = 60_000;
-    let run_outage = |simulation: &mut Simulation| -> Verdict<u64> {
-        simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), OUTAGE_MS)?;
+    let run_outage = |simulation: &mut Simulation, crash| -> Verdict<u64> {
+        simulation.run_with_fault(Fault::Crash(simulation.get_all(), crash), OUTAGE_MS)?;
         Ok(simulation.get_now_ms())
     };
     for validator_count in [1, 4] {
         // Without a reboot, only the processes restart.
         let mut control = start_network(Scenario::new(1, validator_count), 3_000)?;
-        let start_ms = run_outage(&mut control)?;
+        let start_ms = run_outage(&mut control, Crash::Kill)?;
         control.wait_for_next_block(3_000)?;
         let max_delay_ms = control.get_now_ms() - start_ms + OUTAGE_MS / 4;
 
         let mut simulation = start_booting_network(validator_count)?;
-        let start_ms = run_outage(&mut simulation)?;
+        let start_ms = run_outage(&mut simulation, Crash::Reboot)?;
         simulation.run_for(OUTAGE_MS / 4 - 1_000)?;
         let report = simulation.get_report(ValidatorIndex(0)).unwrap();
         assert!(report.boot_wait_ms > 0);
@@ -227,10 +288,12 @@ fn require_slewed_slots(simulation: &mut Simulation) -> Verdict {
 #[test]
 fn the_chain_continues_after_all_validators_started_an_hour_ahead() -> Verdict {
     let mut simulation = start_default_network()?;
-    let restart = Fault::Crash(simulation.get_all(), Crash::Kill);
+    let restart = Fault::Crash(simulation.get_all(), Crash::Reboot);
     let step = simulation.start_fault(step_all_clocks(&simulation, HOUR_MS))?;
     simulation.run_with_fault(restart.clone(), 10)?;
-    simulation.run_for(15_000)?;
+    simulation.run_for(2_000)?;
+    simulation.resume_validators(simulation.get_all())?;
+    simulation.run_for(13_000)?;
     simulation.end_fault(step)?;
     require_slewed_slots(&mut simulation)?;
     simulation.run_with_fault(restart, 10)?;
@@ -259,6 +322,32 @@ fn the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs() -> Verd
         simulation.suspend_hosts(suspended, 60_000)?;
         simulation.run_for(10_000)?;
         require_steady_slots(&mut simulation)?;
+    }
+    Ok(())
+}
+
+/// At most `f` hosts kept running, so no peer can confirm the clocks of the suspended ones.
+#[test]
+fn the_chain_continues_behind_the_wall_clocks_after_a_suspension_of_most_hosts() -> Verdict {
+    const SUSPENSION_MS: u64 = 600_000;
+    for (suspended_count, is_last_down) in [(4, false), (3, false), (2, true)] {
+        let mut simulation = start_network(Scenario::new(1, 4), 3_000)?;
+        if is_last_down {
+            simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
+        }
+        simulation.set_load_running(false);
+        simulation.suspend_hosts((0..suspended_count).into(), SUSPENSION_MS)?;
+        simulation.run_for(10_000)?;
+        assert!(
+            simulation.count_slots(20_000)? > 40,
+            "{suspended_count} hosts"
+        );
+        let reasons = list_resume_reasons(&simulation, ValidatorIndex(0));
+        assert!(matches!(reasons[..], [ResumeReason::ClockStep { .. }]));
+        simulation.resume_validators((0..2).into())?;
+        simulation.run_for(20_000)?;
+        assert!(get_clock_offset_ms(&simulation).abs() < 100);
+        assert!(simulation.count_slots(10_000)? > 20);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 
 mod catch_up;
 mod certificate_without_block;
-mod clocks;
+pub mod clocks;
 mod deduplication_window;
 mod duplicates;
 mod halt;
@@ -14,7 +14,9 @@ mod links;
 mod long_delays;
 pub mod lost_quorum;
 mod memory;
+mod overrides;
 pub mod rejoin;
+mod resume;
 mod routing;
 pub mod state_sync;
 mod storage;
