@@ -56,11 +56,6 @@ impl Committee {
         self.get_protocol_version() <= Configuration::MAX_PROTOCOL_VERSION
     }
 
-    /// Returns whether this release only replays the protocol version, and signs nothing under it.
-    pub fn is_legacy(&self) -> bool {
-        false
-    }
-
     pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + '_ {
         self.get_validators()
             .iter()

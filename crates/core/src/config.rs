@@ -139,6 +139,10 @@ pub struct Config {
     #[cfg(feature = "mutations")]
     #[serde(skip)]
     pub mutation: Option<Mutation>,
+    /// Sign under protocol versions 1 and 2 as release 0.4.0 does, so that the simulator can build such chains.
+    #[cfg(feature = "mutations")]
+    #[serde(skip)]
+    pub emulates_release_0_4_0: bool,
 }
 
 impl Default for Config {
@@ -155,11 +159,20 @@ impl Default for Config {
             requests_stalled_state: true,
             #[cfg(feature = "mutations")]
             mutation: None,
+            #[cfg(feature = "mutations")]
+            emulates_release_0_4_0: false,
         }
     }
 }
 
 impl Config {
+    pub(crate) fn signs_legacy_versions(&self) -> bool {
+        #[cfg(feature = "mutations")]
+        return self.emulates_release_0_4_0;
+        #[cfg(not(feature = "mutations"))]
+        false
+    }
+
     #[cfg(feature = "mutations")]
     pub(crate) fn is_mutated(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)

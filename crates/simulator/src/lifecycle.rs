@@ -13,7 +13,7 @@ use crate::node::{Files, PeerLimits, Process};
 use crate::queue::NodeIndex;
 use crate::random::sample_choice;
 use crate::violation::require;
-use crate::{Crash, RetiredBehavior, Simulation, Verdict};
+use crate::{Crash, RetiredBehavior, Simulation, ValidatorSet, Verdict};
 
 /// The largest number of file operations that a step or a recovery is allowed before an injected crash.
 const MAX_STEP_OPERATIONS: u64 = 12;
@@ -127,9 +127,15 @@ impl Simulation {
         }
     }
 
+    /// From their next start, `validators` sign nothing under protocol versions 1 and 2.
+    pub fn upgrade_release(&mut self, validators: ValidatorSet) {
+        self.upgraded = self.upgraded | validators;
+    }
+
     pub(crate) fn start_process(&mut self, node: NodeIndex) -> Verdict {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].is_honest);
         let mut config = self.scenario.configs[validator.to_usize()].clone();
+        config.emulates_release_0_4_0 = !self.upgraded.contains(validator);
         if !is_honest {
             config.mutation = Some(Mutation::IgnoreLostState);
         }

@@ -44,6 +44,8 @@ pub struct Simulation {
     pub(crate) max_common_clock_lead_ms: u64,
     /// The validators that must make progress. Their operators run `delmora resume` where R6.1 requires it.
     pub(crate) attended: ValidatorSet,
+    /// See [`Self::upgrade_release`].
+    pub(crate) upgraded: ValidatorSet,
     pub(crate) adversary: Adversary,
     pub(crate) chain: Chain,
     pub(crate) history: SigningHistory,
@@ -130,6 +132,7 @@ impl Simulation {
             faults: Vec::new(),
             max_common_clock_lead_ms: 0,
             attended: ValidatorSet::default(),
+            upgraded: ValidatorSet::default(),
             adversary: Adversary::default(),
             chain: Chain::new(&keyring),
             history: SigningHistory::new(&scenario),

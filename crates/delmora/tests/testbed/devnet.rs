@@ -57,6 +57,7 @@ fn demo_finalizes_transfers_and_the_network_resumes() {
         .collect();
     assert_eq!(regions, ["us-east", "us-west", "eu-west", "ap-northeast"]);
     let first_slot = wait_for_demo_slot(directory);
+    (AUXILIARY_SIGNALS.into_iter()).for_each(|signal| process.send_signal(signal));
     assert_fails_with(directory, "devnet", "another devnet is using");
     assert!(process.stop_with(Signal::SIGINT));
     assert!(!list_pids(&devnet).into_iter().any(is_running));

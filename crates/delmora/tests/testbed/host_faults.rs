@@ -82,12 +82,16 @@ fn log_reports_dropped_lines_when_its_reader_resumes() {
 }
 
 #[test]
-fn sighup_is_logged_and_the_validator_continues() {
+fn auxiliary_signals_are_logged_and_the_validator_continues() {
     let network = create_network();
     let host = &network.hosts[0];
     let process = start_validator(host, &mut host.build_command());
-    process.send_signal(Signal::SIGHUP);
-    wait_until("SIGHUP is logged", || host.read_log().find("SIGHUP"));
+    for signal in [Signal::SIGHUP].into_iter().chain(AUXILIARY_SIGNALS) {
+        process.send_signal(signal);
+        wait_until(&format!("{signal} is logged"), || {
+            host.read_log().find(signal.as_str())
+        });
+    }
     host.wait_for_new_blocks();
     assert!(process.stop_with(Signal::SIGTERM));
 }
@@ -123,9 +127,10 @@ fn clock_ahead_of_the_chain_is_accepted_only_five_minutes_after_a_boot() {
         ("300", false, "200 OK"),
         ("0", true, "200 OK"),
     ] {
-        let parameters = Parameters::new(get_unix_time_ms() - 3_600_000);
+        let parameters = Parameters::new(get_unix_time_ms() - 1_800_000);
         let network = LocalNetwork::create(1, parameters, false);
         let host = &network.hosts[0];
+        network.reboot_host(0);
         let mut command = build_preloading_command(host, "set_uptime");
         command.env("UPTIME_S", uptime_s);
         match is_wait_skipped {

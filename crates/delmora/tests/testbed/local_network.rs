@@ -81,6 +81,16 @@ impl LocalNetwork {
         }
     }
 
+    /// Deletes the runtime record of the stopped validator `index`, as a boot of its host does.
+    pub fn reboot_host(&self, index: usize) {
+        let key = self.keys.validator_keys[index].get_public_key();
+        for path in
+            delmora_node::list_runtime_record_paths(&self.keys.genesis.get_network_id(), &key)
+        {
+            let _ = fs::remove_file(path);
+        }
+    }
+
     /// Returns a directory with the genesis, each `key-INDEX.json`, and `member.toml` of member 0,
     /// whose endpoint is validator 0.
     pub fn create_operator_directory(&self) -> TempDir {
@@ -139,6 +149,7 @@ impl Host {
 
 impl Drop for LocalNetwork {
     fn drop(&mut self) {
+        (0..self.hosts.len()).for_each(|index| self.reboot_host(index));
         for host in self.hosts.iter().filter(|_| std::thread::panicking()) {
             let log = fs::read_to_string(host.directory.join("log"));
             eprintln!("log of {}:\n{}", host.api_address, log.unwrap_or_default());

@@ -15,6 +15,7 @@ mod operations;
 mod operators;
 mod payments;
 mod procedures;
+mod resume;
 mod rolling_upgrade;
 mod standard_streams;
 mod state_sync;

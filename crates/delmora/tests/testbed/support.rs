@@ -12,6 +12,18 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// Signals that terminate a process by default, and that tools send for other purposes.
+pub const AUXILIARY_SIGNALS: [Signal; 9] = [
+    Signal::SIGUSR1,
+    Signal::SIGUSR2,
+    Signal::SIGALRM,
+    Signal::SIGVTALRM,
+    Signal::SIGPROF,
+    Signal::SIGIO,
+    Signal::SIGPWR,
+    Signal::SIGSTKFLT,
+    Signal::SIGXFSZ,
+];
 
 /// Returns a directory on the disk that holds the build.
 pub fn create_test_directory() -> TempDir {

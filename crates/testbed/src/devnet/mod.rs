@@ -1,6 +1,7 @@
 //! `delmora devnet`: a local network that runs until it receives a signal.
 
 mod demo;
+mod resume;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -142,7 +143,11 @@ async fn supervise_network(
     directory: &Path,
     has_demo: bool,
 ) -> Result<()> {
-    network.wait_until_ready().await?;
+    let resumption = resume::resume_validators(network);
+    tokio::select! {
+        result = network.wait_until_ready() => result?,
+        result = resumption => result?,
+    }
     write_devnet_file(network, directory)?;
     print_diagnostic!(
         "{} validators are ready; validator 0 serves {}\n{} lists all of them. Press Ctrl-C to stop.",

@@ -88,6 +88,17 @@ impl ValidatorApi {
         }
     }
 
+    /// Returns the text of `/readyz`, whatever its status.
+    pub async fn get_readiness_text(&self) -> Result<String> {
+        let request = self.client.get(format!("{}/readyz", self.base_url));
+        Ok(request
+            .timeout(REQUEST_TIMEOUT)
+            .send()
+            .await?
+            .text()
+            .await?)
+    }
+
     /// Returns the proofs of the configurations after number `after`.
     pub async fn list_proofs(&self, after: u64) -> Result<ConfigurationProofPage> {
         Ok(self

@@ -78,8 +78,9 @@ impl Rejoin {
             restored.logged.is_none() && !config.is_mutated(Mutation::TrustEmptyDirectory);
         let is_stale = self.recorded_position > self.guard.get_position()
             && !config.is_mutated(Mutation::TrustWalBehindRecord);
-        self.is_wal_confirmed |=
-            restored.runtime_record.is_some() && config.is_mutated(Mutation::TrustWalBehindRecord);
+        self.is_wal_confirmed |= (restored.logged.is_none() && !is_empty)
+            || (restored.runtime_record.is_some()
+                && config.is_mutated(Mutation::TrustWalBehindRecord));
         if restored.is_wal_damaged || is_empty || is_stale {
             match self.get_state() {
                 SigningState::StateLost => self.guard.log_state_loss(context, outbox),
@@ -223,7 +224,7 @@ impl Rejoin {
         if self.get_state().is_signing() && !self.is_override_due(context) {
             return;
         }
-        let is_legacy = context.committee.is_legacy();
+        let is_legacy = context.is_legacy(&context.committee);
         if !self.is_verified && !is_syncing && self.has_caught_up(context) {
             self.is_verified = !is_legacy
                 && self.list_required_validators(context).is_empty()
@@ -297,7 +298,7 @@ impl Rejoin {
     /// Returns `None` unless a [`Resume`] would resolve something now.
     pub fn build_resume_prompt(&self, context: &Context, is_syncing: bool) -> Option<ResumePrompt> {
         let mut reasons = Vec::new();
-        if context.committee.is_legacy() {
+        if context.is_legacy(&context.committee) {
             return None;
         }
         if !self.is_verified && !is_syncing && self.has_caught_up(context) {

@@ -10,6 +10,7 @@ mod halt;
 mod handoff;
 pub mod history_holders;
 pub mod index_repair;
+mod legacy_versions;
 mod links;
 mod long_delays;
 pub mod lost_quorum;
