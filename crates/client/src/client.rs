@@ -2,28 +2,26 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{EvidenceVerifier, StatementRange, Status};
+use delmora_types::api::{StatementRange, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, Parameters, SecretKey, Slot,
-    SlotProof, Transfer, TransferBody, ValidatorIndex,
+    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, SlotProof,
+    Transfer, TransferBody, ValidatorIndex,
 };
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
-use crate::payment::convert_lookup;
+use crate::identity::{Caller, Identity, Selection, Submissions};
+use crate::payment::Query;
 use crate::pool::Pool;
-use crate::signing::{check_date, check_transfer, compute_dated_deadline_ms, encode_unsigned};
-use crate::submission_check::CheckQueues;
-use crate::submitter::{Callback, Entry, SharedState, Submitter};
-use crate::uuid_search::is_generated_id;
-use crate::window_check::run_window_checks;
+use crate::signing::{check_date, check_transfer, compute_expiry_ms, encode_unsigned};
+use crate::submitter::Attempt;
 use crate::{
-    BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
-    StatementFollower, bulk_lookup, slots, tip,
+    BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, PaymentResult, ProofVerifier,
+    Resolution, StatementFollower, slots, tip,
 };
 
 /// Counters since the client was created.
@@ -47,13 +45,7 @@ pub struct Statistics {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) pool: Arc<Pool>,
-    shared: Arc<SharedState>,
-    /// Bounded in bytes by `pending_bytes`.
-    submissions: mpsc::UnboundedSender<Entry>,
-    /// Leads to `submissions` after a search. It is `None` with [`ClientConfig::reuses_ids`].
-    checks: Option<Arc<CheckQueues>>,
-    /// Precedes `checks` while the known configuration has protocol version 1.
-    window_checks: Option<mpsc::UnboundedSender<Entry>>,
+    pub(crate) submissions: Arc<Submissions>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
 }
@@ -65,34 +57,18 @@ impl Client {
     /// Outside a tokio runtime.
     pub fn new(config: ClientConfig, verifier: Arc<ProofVerifier>) -> Result<Self, Error> {
         let pool = Arc::new(Pool::new(&config, verifier)?);
-        let shared = Arc::new(SharedState::default());
-        let (submissions, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(
-            Submitter::new(pool.clone(), shared.clone(), &config).run_until_closed(receiver),
-        );
-        let checks = (!config.reuses_ids)
-            .then(|| CheckQueues::start_tasks(&pool, config.submit_timeout, &submissions));
+        let identity = Arc::new(Identity::new(pool.clone(), &config));
         let max_pending_bytes = config.max_pending_bytes.min(Semaphore::MAX_PERMITS);
-        let mut client = Self {
+        Ok(Self {
             pool,
-            shared,
-            submissions,
-            checks,
-            window_checks: None,
+            submissions: Submissions::start_task(identity, config.submit_timeout),
             pending_bytes: Arc::new(Semaphore::new(max_pending_bytes)),
             max_pending_bytes,
-        };
-        if !config.reuses_ids {
-            let (sender, receiver) = mpsc::unbounded_channel();
-            // The task's clone has no sender, so the task ends with the other clones.
-            tokio::spawn(run_window_checks(
-                client.clone(),
-                config.submit_timeout,
-                receiver,
-            ));
-            client.window_checks = Some(sender);
-        }
-        Ok(client)
+        })
+    }
+
+    pub(crate) fn get_identity(&self) -> &Arc<Identity> {
+        &self.submissions.identity
     }
 
     /// Returns the genesis that every answer is verified against.
@@ -110,19 +86,21 @@ impl Client {
         self.pool.fetch_configuration().await
     }
 
-    /// Like [`crate::compute_expiry_ms`], with the network's window. While the latest known
-    /// configuration has protocol version 1, each call asks the validators for a later one.
+    /// Returns the latest known configuration, after asking for later ones if its protocol version is below 3.
+    ///
+    /// # Errors
+    /// [`Error::Unsupported`] if it stays below 3. The client signs nothing for such a network.
+    pub async fn fetch_supported_configuration(&self) -> Result<Configuration, Error> {
+        self.pool.fetch_supported_configuration().await
+    }
+
+    /// Like [`crate::compute_expiry_ms`], with the network's window.
     pub async fn compute_expiry_ms(&self, date_ms: u64) -> Result<u64, Error> {
         check_date(date_ms)?;
-        let mut configuration = self.get_configuration();
-        if configuration.get_protocol_version() == 1 {
-            self.fetch_configuration().await?;
-            configuration = self.wait_for_upgrade_proof().await?;
-        }
-        Ok(compute_dated_deadline_ms(
+        compute_expiry_ms(
             date_ms,
-            configuration.get_parameters(),
-        ))
+            self.fetch_supported_configuration().await?.get_parameters(),
+        )
     }
 
     /// Waits, for at most `read_timeout`, until the active validator is ready, and returns it.
@@ -130,7 +108,7 @@ impl Client {
         let (started_at, mut failure_count) = (Instant::now(), 0);
         let mut timeout_counts = vec![0; self.pool.connections.len()];
         loop {
-            let active = self.shared.statistics.lock().0;
+            let active = self.get_identity().attempts.get_statistics().0;
             let connection = &self.pool.connections[active];
             let remaining_time = self.pool.read_timeout.saturating_sub(started_at.elapsed());
             let timeout = get_read_timeout(REQUEST_TIMEOUT, timeout_counts[active])
@@ -150,9 +128,8 @@ impl Client {
 
     /// Queues `transfer` at once and returns a future of its outcome. Dropping the future cancels nothing.
     ///
-    /// Concurrent submissions share requests. Retries send the same signed bytes, so they never pay twice.
-    /// An id that took effect under another date since [`crate::compute_horizon_ms`] is not paid again.
-    /// UUIDv4 ids are searched only up to one a second, so store the expiry with each.
+    /// Concurrent submissions share requests. Submitting an id again is always safe, under any deadline.
+    /// Without a key the client cannot migrate the debtor, so a permanent id may get [`Error::Unmigrated`].
     pub fn submit_transfer(
         &self,
         transfer: Transfer,
@@ -168,12 +145,12 @@ impl Client {
         transfer: Transfer,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
-        self.queue_transfer(transfer, None, Box::new(|_, result| callback(result)));
+        self.queue_transfer(transfer, None, |_, result| callback(result));
     }
 
     /// Like [`Self::submit_transfer`], but signs `body` when it is first sent, in one bundle with the
-    /// debtor's other bodies in that request. It must have an expiry or a UUIDv7 id, so that
-    /// submitting the same body again never pays twice.
+    /// debtor's other bodies in that request. It must have an expiry or a UUIDv7 id. If the ledger
+    /// answers `unmigrated`, the client migrates the debtor first, which `submit_timeout` does not limit.
     pub fn submit_body(
         &self,
         body: &TransferBody,
@@ -191,7 +168,7 @@ impl Client {
         secret_key: &SecretKey,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
-        self.queue_body(body, secret_key, Box::new(|_, result| callback(result)));
+        self.queue_body(body, secret_key, |_, result| callback(result));
     }
 
     /// Like [`Self::submit_body`], and also returns the signed transfer that was sent, whatever the
@@ -205,66 +182,80 @@ impl Client {
     ) -> impl Future<Output = (Option<Transfer>, Result<Resolution, Error>)> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         let callback = move |transfer, result| drop(sender.send((transfer, result)));
-        self.queue_body(body, secret_key, Box::new(callback));
+        self.queue_body(body, secret_key, callback);
         async move { receiver.await.unwrap_or((None, Err(Error::Closed))) }
     }
 
-    fn queue_body(&self, body: &TransferBody, secret_key: &SecretKey, callback: Callback) {
+    fn queue_body(
+        &self,
+        body: &TransferBody,
+        secret_key: &SecretKey,
+        callback: impl FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send + 'static,
+    ) {
         match encode_unsigned(body) {
             Ok(unsigned) => self.queue_transfer(unsigned, Some(secret_key.clone()), callback),
             Err(error) => callback(None, Err(error)),
         }
     }
 
+    /// `callback` also gets the transfer, unless that was never signed.
     fn queue_transfer(
         &self,
         transfer: Transfer,
         secret_key: Option<SecretKey>,
-        callback: Callback,
+        callback: impl FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send + 'static,
     ) {
         let configuration = self.get_configuration();
-        if let Err(error) = check_transfer(&transfer, &configuration) {
-            return callback(None, Err(error));
-        }
-        let byte_size = transfer.as_ref().get_charged_size();
-        let Ok(permit) = self
-            .pending_bytes
-            .clone()
-            .try_acquire_many_owned(byte_size as u32)
-        else {
-            return callback(
-                None,
-                Err(Error::QueueFull {
-                    max_pending_bytes: self.max_pending_bytes,
-                }),
-            );
+        let permit = match check_transfer(&transfer, &configuration)
+            .and_then(|()| self.try_acquire_bytes(&transfer))
+        {
+            Ok(permit) => permit,
+            Err(error) => return callback(None, Err(error)),
         };
-        let entry = Entry {
-            transfer,
-            secret_key,
-            callback,
-            submitted_at: Instant::now(),
+        let report_result = |attempt: Attempt, result: PaymentResult| {
+            let resolution = result.into_resolution(&attempt.transfer);
+            callback(attempt.is_signed.then_some(attempt.transfer), resolution);
+        };
+        let caller = Caller {
+            query: None,
+            callback: Box::new(report_result),
             permit,
         };
-        if let Some(queue) = &self.window_checks
-            && configuration.get_protocol_version() == 1
-            && !is_generated_id(&entry.transfer.as_ref().get_key().id)
-        {
-            return entry.send_to(queue);
-        }
-        self.route_entry(entry, configuration.get_parameters());
+        (self.submissions).submit_attempt(
+            Attempt::new(transfer, secret_key),
+            caller,
+            &configuration,
+        );
     }
 
-    /// Passes `entry` to the search that it needs, or to `submissions`.
-    pub(crate) fn route_entry(&self, entry: Entry, parameters: &Parameters) {
-        let byte_size = entry.transfer.as_ref().get_charged_size();
-        if let Some(checks) = &self.checks
-            && let Some(queue) = checks.select_queue((&entry.transfer).into(), parameters)
-        {
-            return entry.send_to(queue);
-        }
-        entry.send_to(&self.submissions);
-        self.shared.add_unsent_bytes(byte_size);
+    /// Returns the share of `max_pending_bytes` for `transfer`.
+    pub(crate) fn try_acquire_bytes(
+        &self,
+        transfer: &Transfer,
+    ) -> Result<OwnedSemaphorePermit, Error> {
+        let byte_size = transfer.as_ref().get_charged_size() as u32;
+        (self.pending_bytes.clone().try_acquire_many_owned(byte_size)).map_err(|_| {
+            Error::QueueFull {
+                max_pending_bytes: self.max_pending_bytes,
+            }
+        })
+    }
+
+    /// Like [`Self::try_acquire_bytes`], but waits. A transfer that exceeds the limit gets all of it.
+    pub(crate) async fn acquire_bytes(
+        &self,
+        transfer: &Transfer,
+    ) -> Result<OwnedSemaphorePermit, Error> {
+        let byte_size = transfer
+            .as_ref()
+            .get_charged_size()
+            .min(self.max_pending_bytes) as u32;
+        (self
+            .pending_bytes
+            .clone()
+            .acquire_many_owned(byte_size)
+            .await)
+            .map_err(|_| Error::Closed)
     }
 
     /// Looks up one transfer. See [`Self::look_up_transfers`].
@@ -295,13 +286,11 @@ impl Client {
         keys: &[impl Into<LookupKey> + Copy + Sync],
         mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
     ) -> Result<(), E> {
-        bulk_lookup::visit_lookups(&self.pool, keys, |index, merged| {
-            let parameters = self.pool.verifier.get_parameters();
-            visit(
-                index,
-                convert_lookup(keys[index].into(), merged, &parameters),
-            )
-        })
+        let queries = Vec::from_iter(keys.iter().map(|key| Query::from((*key).into())));
+        let visit_result = |index, result: PaymentResult| visit(index, result.into());
+        (self
+            .get_identity()
+            .look_up_queries(&queries, Selection::All, visit_result))
         .await
     }
 
@@ -312,9 +301,22 @@ impl Client {
     pub async fn find_finalized_transfers<E: From<Error>>(
         &self,
         keys: &[impl Into<LookupKey> + Copy + Sync],
-        visit: impl FnMut(usize, Transfer, Finality) -> Result<(), E>,
+        mut visit: impl FnMut(usize, Transfer, Finality) -> Result<(), E>,
     ) -> Result<Vec<usize>, E> {
-        bulk_lookup::find_finalized_transfers(&self.pool, keys, visit).await
+        let queries = Vec::from_iter(keys.iter().map(|key| Query::from((*key).into())));
+        let mut is_found = vec![false; keys.len()];
+        let visit_result = |index: usize, result: PaymentResult| {
+            let Lookup::Finalized { transfer, finality } = result.into() else {
+                return Ok(());
+            };
+            is_found[index] = true;
+            visit(index, transfer, *finality)
+        };
+        (self
+            .get_identity()
+            .look_up_queries(&queries, Selection::Used, visit_result))
+        .await?;
+        Ok((0..keys.len()).filter(|&index| !is_found[index]).collect())
     }
 
     /// Returns the highest slot that a listed validator proves to be decided. It waits for each
@@ -436,7 +438,7 @@ impl Client {
 
     /// Returns the client's counters.
     pub fn get_statistics(&self) -> Statistics {
-        let (active, counters) = *self.shared.statistics.lock();
+        let (active, counters) = self.get_identity().attempts.get_statistics();
         Statistics {
             failover_count: counters.failover_count,
             resubmitted_transfer_count: counters.resubmitted_transfer_count,

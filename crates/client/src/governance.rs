@@ -7,8 +7,6 @@ pub(crate) mod effect;
 mod proved_status;
 mod statuses;
 
-use std::time::Duration;
-
 use delmora_types::api::{ChangeStatus, RecordRequest, Status};
 use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
 use delmora_types::{
@@ -21,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::effect::Activation;
 use self::effect::{find_activations, is_reflected, list_configurations};
+use self::proved_status::POLL_INTERVAL;
 use self::statuses::{fetch_confirmed_status, fetch_current_statuses, fetch_statuses, find_median};
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
@@ -29,7 +28,6 @@ use crate::failover::{EndpointIndex, Failure};
 use crate::slots::request_slot_proof;
 use crate::{Client, Error};
 
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The consecutive polls in which a record must be refused. The first refusal may be due to a
 /// record that was executed after the status.
 const REFUSED_POLL_COUNT: u32 = 2;
@@ -48,7 +46,7 @@ impl Client {
         Ok(find_median(&fetch_current_statuses(&self.pool).await?).clone())
     }
 
-    /// Like [`Self::fetch_change_status`], but f + 1 of those validators, or all, must state its
+    /// Like [`Self::fetch_change_status`], but f + 1 of those validators must state its
     /// change number and validator indexes, or one must prove them, which needs the role operator.
     /// Otherwise the inner error names what each one states.
     pub async fn fetch_confirmed_change_status(

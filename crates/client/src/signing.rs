@@ -1,5 +1,6 @@
 //! Bundling, deadlines, and the checks that precede signing and sending.
 
+use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::currency::check_currency_code;
 use delmora_types::{
@@ -10,8 +11,8 @@ use crate::Error;
 
 /// Returns the `expires_at_ms` of a payment dated `date_ms`, as `delmora transfer submit --date` signs it.
 ///
-/// Take the date from the payment's record, never from the clock: an id is paid at most once for
-/// each date. This is a stored format, since a later deadline would let an old payment be repeated.
+/// Take the date from the payment's record, never from the clock: a use of the id before that date
+/// counts as another payment.
 ///
 /// # Errors
 /// [`Error::InvalidTransfer`] for a date in the future, since a signed transfer takes effect at once.
@@ -26,11 +27,9 @@ pub fn compute_expiry_ms(date_ms: u64, parameters: &Parameters) -> Result<u64, E
     check_date(date_ms).map(|()| compute_dated_deadline_ms(date_ms, parameters))
 }
 
-/// Like [`compute_expiry_ms`] without its checks, for a lookup with the latest `parameters`.
-pub fn compute_dated_deadline_ms(date_ms: u64, parameters: &Parameters) -> u64 {
-    // An eighth of the window remains for a clock that runs ahead of the chain.
-    let window_ms = parameters.get_deduplication_window_ms();
-    date_ms + window_ms - window_ms / 8
+/// Returns a new dated id, a UUIDv7. Store it before submitting: a retry under a new id pays twice.
+pub fn generate_transfer_id() -> [u8; 16] {
+    uuid::Uuid::now_v7().into_bytes()
 }
 
 pub(crate) fn check_date(date_ms: u64) -> Result<(), Error> {
@@ -77,7 +76,7 @@ pub fn sign_transfers<'a>(
     results
 }
 
-pub(crate) fn get_key(body: &TransferBody) -> TransferKey {
+fn get_key(body: &TransferBody) -> TransferKey {
     TransferKey {
         debtor_member: body.debtor_member,
         id: body.id,
@@ -86,25 +85,30 @@ pub(crate) fn get_key(body: &TransferBody) -> TransferKey {
 
 /// Validates `body` and attaches a signature of zeros, which [`sign_in_place`] replaces.
 pub(crate) fn encode_unsigned(body: &TransferBody) -> Result<Transfer, Error> {
-    if body.expires_at_ms == 0 && get_key(body).get_time_ms().is_none() {
-        return Err(build_error(
-            "the body has no deadline; set expires_at_ms to compute_expiry_ms of the payment's date, which every repeat must keep, or use a UUIDv7 id",
-        ));
-    }
-    body.with_signature(Signature([0; 64])).map_err(build_error)
+    let transfer = body
+        .with_signature(Signature([0; 64]))
+        .map_err(build_error)?;
+    require_deadline(&transfer).map(|()| transfer)
 }
 
-/// Signs each transfer with its key, in bundles unless the protocol version is 1.
+pub(crate) fn require_deadline(transfer: &Transfer) -> Result<(), Error> {
+    let transfer = transfer.as_ref();
+    if transfer.get_expires_at_ms() == 0 && transfer.get_key().get_time_ms().is_none() {
+        return Err(build_error(
+            "the body has no deadline; set expires_at_ms to compute_expiry_ms of the payment's date, or use a UUIDv7 id",
+        ));
+    }
+    Ok(())
+}
+
+/// Signs each transfer with its key, in bundles.
 pub(crate) fn sign_in_place(
     mut items: Vec<(&SecretKey, &mut Transfer)>,
     configuration: &Configuration,
 ) {
     let get_debtor = |item: &(&SecretKey, &mut Transfer)| item.1.as_ref().get_debtor_member();
     items.sort_by_key(get_debtor);
-    let has_bundles = configuration.get_protocol_version() > 1;
-    for group in
-        items.chunk_by_mut(|a, b| has_bundles && get_debtor(a) == get_debtor(b) && a.0 == b.0)
-    {
+    for group in items.chunk_by_mut(|a, b| get_debtor(a) == get_debtor(b) && a.0 == b.0) {
         let bodies = Vec::from_iter(group.iter().map(|item| item.1.as_ref().to_body()));
         let signed = TransferBody::sign_all(&bodies, &configuration.get_network_id(), group[0].0)
             .expect("the bodies are well formed and have one debtor");
@@ -117,10 +121,8 @@ pub(crate) fn sign_in_place(
 /// Fails for a transfer that must not reach any validator. Its signature is not checked.
 pub fn check_transfer(transfer: &Transfer, configuration: &Configuration) -> Result<(), Error> {
     let transfer = transfer.as_ref();
-    check_currency_code(transfer.get_currency()).map_err(build_error)?;
-    // Protocol version 1 applied transfers with any expiry, and their repeats still get a receipt.
-    if configuration.get_protocol_version() == 1 {
-        return Ok(());
+    if !transfer.is_marker() {
+        check_currency_code(transfer.get_currency()).map_err(build_error)?;
     }
     check_deadline(
         transfer.get_key(),
@@ -136,19 +138,20 @@ fn check_deadline(
     configuration: &Configuration,
 ) -> Result<(), Error> {
     let window_ms = configuration.get_parameters().get_deduplication_window_ms();
-    match key.get_deadline_ms(expires_at_ms, window_ms) {
-        Some(deadline_ms) if deadline_ms > get_unix_time_ms() + window_ms => {
-            let field = if expires_at_ms == 0 {
-                "the time in its UUIDv7 id"
-            } else {
-                "expires_at_ms"
-            };
-            Err(build_error(format_args!(
-                "{field} gives the deadline {deadline_ms}, which is more than deduplication_window_ms = {window_ms} ahead"
-            )))
-        }
-        _ => Ok(()),
+    let max_deadline_ms = get_unix_time_ms() + window_ms;
+    if let Some(time_ms) = key.get_time_ms()
+        && key.get_deadline_ms(0, window_ms) > Some(max_deadline_ms)
+    {
+        return Err(build_error(format_args!(
+            "the time in its UUIDv7 id, {time_ms}, is more than an eighth of deduplication_window_ms = {window_ms} ahead; submit it at that time"
+        )));
     }
+    if expires_at_ms > max_deadline_ms {
+        return Err(build_error(format_args!(
+            "expires_at_ms gives the deadline {expires_at_ms}, which is more than deduplication_window_ms = {window_ms} ahead"
+        )));
+    }
+    Ok(())
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

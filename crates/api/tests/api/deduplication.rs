@@ -81,7 +81,7 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
         Finalized if has_other_expiry => Some(Verdict::Duplicate),
         Finalized => Some(Verdict::Finalized),
         Conflict => Some(Verdict::Conflict),
-        Expired => Some(Verdict::Expired),
+        Expired => Some(Verdict::Expired { is_final: false }),
         _ => None,
     };
     let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
@@ -316,7 +316,7 @@ async fn an_expired_body_stays_expired_beside_a_pending_and_a_paid_renewal() {
     let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
     assert_eq!(
         result.verify(expired.as_ref(), &verifier),
-        Ok(Some(Verdict::Expired))
+        Ok(Some(Verdict::Expired { is_final: false }))
     );
     fixture.backend.ledger.lock().are_peers_silent = true;
     let result = look_up_with_expiry(&fixture, &expired).await;

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, GenesisVerifier, Hash, Slot, Transfer, Verifier};
+use delmora_types::{Fingerprints, GenesisVerifier, Hash, Marker, Slot, Transfer, Verifier};
 
 use super::live::{SavedSlot, find_void_slots};
 use crate::amount::Totals;
@@ -16,7 +16,8 @@ use crate::carried_proofs::add_carried_proofs;
 use crate::export::{ExportFormat, write_csv_rows};
 use crate::network::Network;
 use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
-use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
+use crate::results::MAX_LISTED_ROW_COUNT;
+use crate::row_result::{describe_content, describe_key};
 
 type Fingerprint = [u8; 16];
 
@@ -25,6 +26,8 @@ type Fingerprint = [u8; 16];
 pub struct ReceiptReport {
     /// The number of distinct payments that are proved to have taken effect.
     pub transfer_count: u64,
+    /// The number of distinct markers, such as cancellations. They are in no total or listing.
+    pub marker_count: u64,
     /// The number of receipts that repeat one of them.
     pub repeat_count: u64,
     /// The number of void receipts, each of which has a valid replacement.
@@ -33,7 +36,7 @@ pub struct ReceiptReport {
     pub inclusion_only_count: usize,
     /// The sum of the distinct payments.
     pub totals: Totals,
-    /// Descriptions of the first payments.
+    /// Descriptions of the first payments and markers.
     pub details: Vec<String>,
 }
 
@@ -136,6 +139,20 @@ fn build_report(
             continue;
         }
         file.included.remove(&payment.fingerprints.1);
+        if let Some(marker) = transfer.get_marker() {
+            report.marker_count += 1;
+            if report.details.len() < MAX_LISTED_ROW_COUNT {
+                let content = match marker {
+                    Marker::Cancel => "cancelled".into(),
+                    _ => describe_content(transfer),
+                };
+                report.details.push(format!(
+                    "{} in slot {slot}: {content}",
+                    describe_key(transfer.get_key())
+                ));
+            }
+            continue;
+        }
         report.transfer_count += 1;
         report.totals.add_transfer(transfer);
         if report.details.len() < MAX_LISTED_ROW_COUNT {

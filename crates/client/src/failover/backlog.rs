@@ -49,7 +49,7 @@ pub(super) enum Role {
     /// They go to the active validator at `resend_at`, because this request is on an earlier route.
     Draining { resend_at: Time },
     /// Like `Draining`, for one new transfer that measures the latency of another validator.
-    Trial { resend_at: Time, queued_at: Time },
+    Canary { resend_at: Time, queued_at: Time },
     /// Nothing: the active validator, which was the first to get them, still holds them.
     Copy,
     /// They go to the next validator of the referral.
@@ -497,7 +497,7 @@ impl Backlog {
 
     /// Queues the transfers whose retry or resubmission is due. The budget delays a request only if its
     /// endpoint `is_working` since it was sent; otherwise no validator may finalize its transfers.
-    /// Returns the endpoints whose trial timed out.
+    /// Returns the endpoints whose canary timed out.
     pub fn requeue_due_transfers(
         &mut self,
         is_working: impl Fn(EndpointIndex, Time) -> bool,
@@ -517,12 +517,13 @@ impl Backlog {
                 {
                     resend_at.max(self.budget.get_available_time())
                 }
-                Role::Draining { resend_at } | Role::Trial { resend_at, .. } => resend_at,
+                Role::Draining { resend_at } | Role::Canary { resend_at, .. } => resend_at,
                 _ => continue,
             };
             if outbox.poll_timer(due_at) {
                 let role = std::mem::replace(&mut submission.role, Role::Redundant);
-                endpoints.extend(matches!(role, Role::Trial { .. }).then_some(submission.endpoint));
+                endpoints
+                    .extend(matches!(role, Role::Canary { .. }).then_some(submission.endpoint));
                 self.resubmit_transfers(&submission.transfers, outbox);
             }
         }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use delmora_types::Slot;
 use delmora_types::api::SealSchedule;
-use serde::{Deserialize, Serialize};
 
 /// Monotonic time since an origin of the caller's choice.
 pub type Time = Duration;
@@ -23,17 +22,6 @@ pub struct TransferId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
-/// A setting of release 0.2.0 that is accepted and has no effect: both values select the one policy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FailoverStrategy {
-    /// The default.
-    #[default]
-    Probe,
-    /// The same as `Probe`.
-    Hedge,
-}
-
 /// A request to one validator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -48,7 +36,7 @@ pub enum Request {
 
 /// One validator's answer about one transfer, after verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum TransferResponse {
     /// It is proved to be applied in this slot.
     Finalized(Slot),
     /// It is proved never to take effect.
@@ -67,10 +55,10 @@ pub enum Response {
     /// The results of a submission.
     Submit {
         /// One for each transfer, in order.
-        answers: Vec<Answer>,
+        answers: Vec<TransferResponse>,
         /// The validator's next seals.
         seal_schedule: Option<SealSchedule>,
-        /// How long the validator asks the client to wait after [`Answer::Overloaded`].
+        /// How long the validator asks the client to wait after [`TransferResponse::Overloaded`].
         retry_after: Option<Duration>,
     },
     /// The slot that the validator claims.
@@ -95,7 +83,7 @@ pub enum Failure {
 pub enum AbandonReason {
     /// `submit_timeout` has passed.
     Timeout,
-    /// One validator gave [`Answer::Declined`], and no other resolved it.
+    /// One validator gave [`TransferResponse::Declined`], and no other resolved it.
     Declined,
     /// Every endpoint failed with [`Failure::Unauthorized`].
     Unauthorized,

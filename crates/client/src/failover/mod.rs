@@ -1,4 +1,4 @@
-//! Submission and failover as one state machine without I/O (`journal/client-failover.md`).
+//! Submission and failover as one state machine without I/O.
 //!
 //! [`Failover`] decides what to send, where and when. Its caller supplies the time, performs each
 //! [`Action`], verifies the responses and reports them. [`Client`](crate::Client) does that over
@@ -20,6 +20,6 @@ mod uplink;
 
 pub use machine::{Failover, FailoverConfig};
 pub use message::{
-    AbandonReason, Action, Answer, Counters, EndpointIndex, FailoverStrategy, Failure, HOME,
-    Request, RequestId, Response, Time, TransferId,
+    AbandonReason, Action, Counters, EndpointIndex, Failure, HOME, Request, RequestId, Response,
+    Time, TransferId, TransferResponse,
 };

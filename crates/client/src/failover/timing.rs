@@ -23,11 +23,11 @@ pub(crate) const RETRY_BACKOFF: Backoff =
 /// How long other endpoints are preferred after a failure.
 pub(super) const AVOIDANCE_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
-/// The time between trials of one standby.
-pub(super) const TRIAL_BACKOFF: Backoff =
+/// The time between canaries of one standby.
+pub(super) const CANARY_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 /// How long a home validator that delayed transfers is used again only if the active one does. One
-/// timely trial does not show that it loses no batch, and each return to one that does delays transfers.
+/// timely canary does not show that it loses no batch, and each return to one that does delays transfers.
 pub(super) const RETURN_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(16), Duration::from_secs(256));
 /// The time between moves after silence, once every endpoint has been tried without a timely result.

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 
-use super::server::{Behavior, Body, Validator};
+use super::validator::{Behavior, Body, Validator};
 
 impl Validator {
     pub fn stream_statement(self: Arc<Self>, range: StatementRange) -> Body {

@@ -1,6 +1,5 @@
 //! Failover over HTTP. Its timing is tested on a virtual clock, in `tests/failover`.
 
-use delmora_client::mock::Behavior;
 use delmora_types::api::TransferStatus;
 use delmora_types::{Slot, ValidatorIndex};
 use futures_util::future::join_all;

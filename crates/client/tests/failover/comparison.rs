@@ -54,12 +54,12 @@ fn a_slow_validator_is_kept_if_the_others_are_as_slow() {
         failover_count == 0 && resubmitted_count <= 2,
         "{resubmitted_count}"
     );
-    let trials = network
+    let canaries = network
         .submissions
         .iter()
         .filter(|(_, endpoint, _)| *endpoint != HOME);
-    let trial_count: usize = trials.map(|(.., transfers)| transfers.len()).sum();
-    assert!((2..=24).contains(&trial_count), "{trial_count}");
+    let canary_count: usize = canaries.map(|(.., transfers)| transfers.len()).sum();
+    assert!((2..=24).contains(&canary_count), "{canary_count}");
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_slow_period_of_the_chain_does_not_delay_the_next_failover() {
 }
 
 #[test]
-fn a_home_validator_that_stalled_is_not_used_again_after_one_timely_trial() {
+fn a_home_validator_that_stalled_is_not_used_again_after_one_timely_canary() {
     let mut network = Network::start("aab", 20);
     for _ in 0..3 {
         network.behaviors[HOME] = Behavior::OutboundCut;

@@ -191,7 +191,9 @@ impl Bank {
                     {
                         sent.push_result(Ok(Resolution::Finalized(*finality)))
                     }
-                    Lookup::Expired => sent.push_result(Ok(Resolution::Expired)),
+                    Lookup::Expired { is_final } => {
+                        sent.push_result(Ok(Resolution::Expired { is_final }))
+                    }
                     _ => {}
                 }
             }
