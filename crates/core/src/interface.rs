@@ -12,12 +12,15 @@ use delmora_types::{
 };
 
 use crate::message::SyncRequest;
-use crate::{Job, JobResult, LogEntry, Message, Rejection, Stage, Verified};
+use crate::{
+    Job, JobResult, LogEntry, Message, Rejection, ResumePrompt, RuntimeRecord, SigningState, Stage,
+    Verified,
+};
 
 /// The driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// Never decreases while the process runs; its origin is arbitrary.
+    /// It never decreases, and has one origin for all processes until the host boots.
     pub monotonic_ms: u64,
     /// Unix time. It may step.
     pub wall_ms: u64,
@@ -99,6 +102,8 @@ pub struct GapReport {
 /// appears only after the matching [`Input::Synced`].
 #[derive(Debug, Default)]
 pub struct Output {
+    /// Before anything else, store this for [`crate::Setup::runtime_record`], or delete the last one.
+    pub runtime_record: Option<RuntimeRecord>,
     /// Append these to the WAL, in order.
     pub records: Vec<LogEntry>,
     /// Then fsync the WAL and report [`Input::Synced`].
@@ -226,8 +231,10 @@ pub enum Restoration {
 pub struct Report {
     /// R6.1 is done. Never reverts.
     pub is_ready: bool,
-    /// State was lost and the signing floor is not known yet (R6.3).
+    pub signing_state: SigningState,
+    /// See [`SigningState::is_awaiting_floor`].
     pub is_awaiting_floor: bool,
+    pub resume_prompt: Option<ResumePrompt>,
     /// The rest of the wait after a boot (S8), unless `f + 1` peers can sign earlier.
     pub boot_wait_ms: u64,
     pub signing_floor: Slot,
@@ -238,8 +245,6 @@ pub struct Report {
     pub missing_key_list_count: u64,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
-    /// The first calibrated clock of this process minus the monotonic clock (S8).
-    pub first_calibrated_offset_ms: Option<i64>,
     pub is_quorum_reachable: bool,
     pub retirement: Option<Retirement>,
     /// The number of `trusted_configuration` while no proof leads to it (G7).
