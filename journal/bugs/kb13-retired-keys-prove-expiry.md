@@ -34,3 +34,11 @@ The outcome depends on earlier blocks, which a member cannot read, and no certif
 | Any absence, if the latest known configuration has protocol version 1 | Its slots commit to no configuration. The preimage of a recent anchor would prove the version, but it has the hash of all outcomes, which the API serves only with blocks. Refusing would end `expired` on every network of that version |
 
 A quorum of retired keys can forge a whole chain. `trusted_configuration` or a stored state excludes all of these.
+
+## Protocol version 4
+
+**Absences are fixed.** They need a quorum of the latest known set (T1), so `f + 1` retired keys prove no expiry at any time, and no search clears an id. The proof of a block of the last minute is deleted: a quorum of retired keys could forge that too.
+Tests: `an_absence_without_a_quorum_is_open` replaces `an_expiry_needs_a_recent_block_of_the_known_validators`.
+
+**Limit.** `f + 1` keys of one set can still sign a false outcome for a transfer that a block of their set skipped, for a client that knows no later set and reaches no honest validator. The argument above holds: requiring more would withhold every receipt until a quorum has executed its block.
+Destroy retired keys, and keep `state_directory` or set `trusted_configuration`.

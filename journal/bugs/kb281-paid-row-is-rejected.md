@@ -13,3 +13,9 @@
 **Limit.** No absence has a proof before the expiry, so `rejected` rests on the answers of the validators that were asked.
 
 **With the fix disabled.** Without the two open results, the second test fails with `rejected`.
+
+## Protocol version 4
+
+**Fixed (T2).** `rejected` is an open status: `PaymentStatus::is_final` is false for it. A payment that cannot be signed is looked up, and only a receipt replaces the refusal.
+
+Tests: `a_payment_that_cannot_be_signed_is_open_unless_it_has_a_receipt`, `an_unproved_status_is_never_definite`.

@@ -24,3 +24,7 @@ Each wait ends in one of two runs that give the client the same messages until t
 | A lookup with at most `f` answers and a hung validator, while the bank's clock is 20 s ahead | The clock is right, the validator that answers follows the chain 20 s late, and the other is slow | Report a paid transfer as `unknown` (KB91) | `a_lookup_with_a_clock_that_is_ahead_does_not_wait_for_a_hung_validator` |
 
 A validator's own clock would distinguish the second pair, but no proof covers it, and all of `f` validators may lie. With `2f + 1` listed validators, `f + 1` answer and nothing waits.
+
+## Protocol version 4
+
+The wait for a slot of version 1 is deleted with that version, and its expected failure with it. The lookup's wait for a clock's lead remains.

@@ -14,3 +14,7 @@ Limit: if no answering listed validator has the proof, the search still uses the
 Tests: `a_chosen_id_is_withheld_until_every_validator_is_asked_for_an_upgrade`, `test_a_submission_searches_with_the_window_of_an_unknown_upgrade`, and `a_submission_under_protocol_version_1_needs_no_current_slot` in both languages. In the tester's script, both libraries now refuse the id.
 
 Cost: on a network that still has version 1, a submission waits for those answers at most once in 10 s. A hung listed validator then adds one request timeout: such a submission took 2.2 s in Rust and 2.7 s in Python, against at most 0.3 s without it.
+
+## Protocol version 4
+
+**Gone.** The client signs nothing until it has the proof of a configuration of version 3 or later, so it never uses an assumed window. Test: `nothing_is_signed_below_version_3`.

@@ -57,3 +57,9 @@ A stored random id and a new one have the same distribution, so a client without
 
 **Cost.** On a chain that is older than one window, a transfer with a reference waits for one more round of requests, and for 2 to 12 s more if the first validator hangs. Any other hung one adds 2 s once a minute (KB13). On an idle devnet of 41 windows, Python's calls with 1 and 1,000 transfers ended within one slot of 250 ms with and without it, in three runs each.
 The search has the [limits of the commands](../../docs/client-speed.md#on-an-old-chain): at the full load, with history in a cold store, 80 to 140 such transfers a second (calculated). A bank that needs more uses generated UUIDs or the option. The benchmarks use generated UUIDs, so no figure includes the search.
+
+## Protocol version 4
+
+**Fixed.** The ledger remembers every id that is not dated, and the searches, their budget and `reuses_ids` are deleted (`../client-identity.md`). Under version 3 the client reads the debtor's whole statement instead, and sends nothing if it cannot.
+
+Tests: `no_id_is_paid_again_under_a_new_date_at_any_age_or_rate` replaces the expected failure, with 400 ids that are 120 windows old. `a_forgotten_id_is_not_sent_again_and_an_unused_one_is` covers version 3.

@@ -14,3 +14,10 @@ A tip that is merely recent does not suffice: one that is 3 s old lacks the row 
 
 **Cost.** One or two requests to every listed validator instead of five at most. A new batch and an open comparison wait for the next block, and fail in a halt, or if the bank's clock is ahead by more than `--timeout`.
 A clock that is behind accepts a tip that is older by as much.
+
+## Protocol version 4
+
+**Limit.** No payment and no final answer depends on a current tip any more: the batch search is gone, and version 3's check compares a deadline with the statement's own time.
+A read without an end (`wait_for_current_slot`, `reconcile --compare`, the governance commands) on a machine whose clock is behind, and whose listed validators all lag or hang, can still end at a slot that is older by as much. It names that slot.
+
+No client can exclude this. A chain that halted at that slot and a clock that is right give the same responses. Only a fresh signature of a quorum on a nonce would separate them, which needs a quorum to be reachable for every read.

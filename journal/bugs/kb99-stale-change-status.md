@@ -44,3 +44,7 @@ On real processes, with a validator of another network as the liar, `propose` fa
 **Limit.** Without a proof, the earlier rule remains: with validators of 0.3.1, under protocol version 1, without an operator's certificate, and in a halt, where the command now waits 10 s first. If only liars are current, their number is used.
 
 **Cost.** A hung listed validator adds 2 s to each poll. Repeating a finished command fails in a halt, or if this machine's clock is ahead by more than `--timeout`.
+
+## Protocol version 4
+
+**Fixed (T2).** A change number needs `f + 1` equal statuses or the proof of a schedule. That all current or all listed validators state it no longer suffices, so with fewer than `f + 1` of them, `propose` needs an operator's certificate and a running chain.

@@ -82,10 +82,17 @@ impl DebitReader {
 /// Returns the first slot of the statement of `member`, or `None` if no proved configuration has one.
 /// Protocol version 1 has no statements, and the ledger forgets none of its ids.
 pub(super) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Option<Slot> {
-    let first = (list_configurations(verifier).into_iter()).find(|configuration| {
-        configuration.get_protocol_version() > 1 && configuration.find_member(member).is_some()
-    })?;
-    Some(first.get_first_slot().max(Slot(1)))
+    let configurations = list_configurations(verifier);
+    let latest = configurations
+        .last()
+        .filter(|latest| latest.get_protocol_version() > 1)?;
+    let first = (configurations.iter())
+        .find(|configuration| configuration.find_member(member).is_some())?;
+    Some(
+        first
+            .get_first_slot()
+            .max(latest.get_last_version_1_slot().next()),
+    )
 }
 
 /// Returns how many transfers `member` has sent and received through `last_slot`. It reads only that slot.
