@@ -121,7 +121,6 @@ impl Proposal {
     }
 
     fn check_operations(&self) -> Result<()> {
-        self.change.check_upgrade_window()?;
         for operation in &self.change.operations {
             let (public_key, result) = match operation {
                 &(Operation::AddMember { id, public_key }

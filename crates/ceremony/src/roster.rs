@@ -13,7 +13,7 @@ use crate::signed::{Signed, compute_hash};
 use crate::{CeremonyKey, Error, Result};
 
 /// The `version` of a new `roster.json`.
-pub(crate) const ROSTER_VERSION: u32 = 2;
+pub(crate) const ROSTER_VERSION: u32 = 3;
 
 /// The content of `roster.json`.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub(crate) struct RosterFile {
 #[derive(Debug)]
 pub struct Roster {
     id: Hash,
+    /// That of the file, which `id` does not cover.
+    version: u32,
     /// That of the genesis. It follows from the file, so that every release builds the same one.
     protocol_version: u32,
     parameters: Parameters,
@@ -41,11 +43,12 @@ impl Roster {
         let parameters = file.parameters.clone();
         parameters.validate_ranges()?;
         let protocol_version = match (file.version, parameters.deduplication_window_ms) {
-            (1 | ROSTER_VERSION, None) => 1,
-            (1, Some(_)) => 2,
-            (ROSTER_VERSION, Some(_)) => 3,
+            (1 | 2, None) => 1,
+            (version @ 1..=ROSTER_VERSION, Some(_)) => version + 1,
             (version, _) => {
-                let reason = format!("expected 1 or {ROSTER_VERSION}, found {version}");
+                let reason = format!(
+                    "expected {ROSTER_VERSION} with deduplication_window_ms, found {version}"
+                );
                 return Err(Error::reject_field("version", reason));
             }
         };
@@ -93,6 +96,7 @@ impl Roster {
         let id = compute_hash("delmora/v1/ceremony/roster", &content);
         Ok(Self {
             id,
+            version: file.version,
             protocol_version,
             parameters,
             validators,
@@ -110,16 +114,17 @@ impl Roster {
         self.protocol_version
     }
 
-    /// Fails for a roster of release 0.2.0. The id does not cover `version`, so any later roster
-    /// can be altered into one. Its ceremony can still be finished once all have confirmed it.
+    /// Fails for an earlier format, whose ceremony can only be finished once all have confirmed it.
     pub(crate) fn check_signable(&self) -> Result<()> {
-        if self.protocol_version != 2 {
-            return Ok(());
+        match self.version {
+            ROSTER_VERSION => Ok(()),
+            version => Err(Error::reject_field(
+                "version",
+                format!(
+                    "roster.json has version {version}, expected {ROSTER_VERSION}; it was altered, or created by an earlier release"
+                ),
+            )),
         }
-        let reason = format!(
-            "roster.json has version 1, which starts the outdated protocol version 2; expected {ROSTER_VERSION}. It was altered, or created by release 0.2.0"
-        );
-        Err(Error::reject_field("version", reason))
     }
 
     /// The number of validators.

@@ -470,8 +470,12 @@ fn registration_rejects_invalid_arguments_without_writing_a_key() {
 fn a_roster_whose_version_was_lowered_after_the_dealings_is_not_signed() {
     let ceremony = Ceremony::deal_all(4);
     let (exchange, key) = (&ceremony.exchange, &ceremony.keys[0]);
-    edit_file(&exchange.get_roster_path(), "/version", 1.into());
-    assert_error_contains(confirm_genesis(exchange, key), "protocol version 2");
-    let roster = exchange.load_roster().unwrap();
-    assert_error_contains(create_dealing(exchange, &roster, key), "protocol version 2");
+    assert_eq!(exchange.load_roster().unwrap().get_protocol_version(), 4);
+    for version in [1, 2] {
+        edit_file(&exchange.get_roster_path(), "/version", version.into());
+        let expected = format!("roster.json has version {version}, expected 3");
+        assert_error_contains(confirm_genesis(exchange, key), &expected);
+        let roster = exchange.load_roster().unwrap();
+        assert_error_contains(create_dealing(exchange, &roster, key), &expected);
+    }
 }

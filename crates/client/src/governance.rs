@@ -7,7 +7,7 @@ pub(crate) mod effect;
 mod proved_status;
 mod statuses;
 
-use delmora_types::api::{ChangeStatus, RecordRequest, Status};
+use delmora_types::api::{ChangeStatus, IdentityUsage, RecordRequest, Status};
 use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
 use delmora_types::{
     Configuration, Hash, MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex,
@@ -75,6 +75,14 @@ impl Client {
             self.pool.check_retry(started_at)?;
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns one validator's unproved figures of the members' permanent ids. A member's
+    /// certificate reads only its own.
+    pub async fn fetch_identity_usage(&self) -> Result<IdentityUsage, Error> {
+        let read = |endpoint: usize| self.pool.connections[endpoint].get_json("/v1/identity-usage");
+        let (_, usage) = self.pool.read_with_failover(REQUEST_TIMEOUT, read).await?;
+        Ok(usage)
     }
 
     /// Returns the validators that one which has finalized `slot` states to be unresponsive.

@@ -6,6 +6,7 @@ mod propose;
 mod rebuild;
 mod show;
 mod submit;
+mod usage;
 
 pub use self::submit::FaultMarginUnconfirmed;
 

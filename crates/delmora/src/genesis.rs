@@ -41,9 +41,12 @@ enum Step {
         /// The number of backup leaders before the first coin view.
         #[arg(long, default_value_t = DEFAULTS.backup_views)]
         backup_views: u32,
-        /// How long validators remember an applied id. It bounds every deadline and never changes.
+        /// The length of the range in which a dated id can take effect. It bounds every deadline and never changes.
         #[arg(long, default_value_t = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS, value_parser = clap::value_parser!(u64).range(MIN_DEDUPLICATION_WINDOW_MS..))]
         deduplication_window_ms: u64,
+        /// How many ids that are not dated each member may use, until a change sets another quota [default: 32000000].
+        #[arg(long, value_name = "COUNT")]
+        permanent_id_quota: Option<u64>,
     },
     /// Step 2, every operator: publishes its contribution to the coin key.
     Deal(KeyArgument),
@@ -86,12 +89,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             window,
             backup_views,
             deduplication_window_ms,
+            permanent_id_quota,
         } => {
             let genesis_time_ms = u64::try_from(genesis_time.as_millisecond())
                 .ok()
                 .context("--genesis-time is before 1970")?;
             let parameters = Parameters {
-                permanent_id_quota: None,
+                permanent_id_quota,
                 genesis_time_ms,
                 slot_interval_ms,
                 max_block_bytes,

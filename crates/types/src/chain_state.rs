@@ -444,9 +444,9 @@ impl ChainState {
             identity.append_block(block, &outcomes, &extensions, &index_updates)
         });
         let has_permanent_log = state.identity.is_some();
-        let execution = (latest.get_protocol_version() >= 2).then(|| {
+        let execution = latest.get_rules().has_execution_summary().then(|| {
             state.statements.add_members(latest.get_members());
-            let has_salt = self.get_configuration().get_protocol_version() >= 3;
+            let has_salt = self.get_configuration().get_rules().has_salts();
             let salt = has_salt.then(|| block.compute_salt());
             state.statements.append_block(block, &outcomes, salt);
             let summary = ExecutionSummary {

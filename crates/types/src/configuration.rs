@@ -11,8 +11,8 @@ use crate::error::ensure;
 use crate::parameters::check_range;
 use crate::search::find_sorted_index;
 use crate::{
-    CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, SignatureSet, Slot, TransferRef,
-    ValidatorIndex, codec,
+    CoinPublicKey, Hash, MemberId, Parameters, ProtocolVersion, PublicKey, Result, SignatureSet,
+    Slot, TransferRef, ValidatorIndex, codec,
 };
 
 /// A validator's public data.
@@ -106,6 +106,10 @@ pub struct ConfigurationContents {
 }
 
 impl ConfigurationContents {
+    pub(crate) fn get_rules(&self) -> ProtocolVersion {
+        ProtocolVersion::from_number(self.protocol_version)
+    }
+
     fn compute_hash(&self) -> Hash {
         let bytes = encode_contents(
             &self.parameters,
@@ -174,13 +178,14 @@ impl Configuration {
         parameters.validate_ranges()?;
         let max_version = Self::MAX_PROTOCOL_VERSION.into();
         check_range("version", protocol_version.into(), 1..=max_version)?;
+        let rules = ProtocolVersion::from_number(protocol_version);
         ensure!(
-            parameters.deduplication_window_ms.is_some() == (protocol_version > 1),
+            parameters.deduplication_window_ms.is_some() == rules.has_execution_summary(),
             "version",
             "deduplication_window_ms is absent in version 1 and required later, found version {protocol_version}"
         );
         ensure!(
-            parameters.permanent_id_quota.is_none() || protocol_version >= 4,
+            parameters.permanent_id_quota.is_none() || rules.has_permanent_ids(),
             "version",
             "permanent_id_quota needs version 4, found version {protocol_version}"
         );
@@ -209,7 +214,7 @@ impl Configuration {
             number: 0,
             first_slot: Slot(1),
             protocol_version,
-            version_2_slot: Slot((protocol_version > 1).into()),
+            version_2_slot: Slot(rules.has_execution_summary().into()),
             network_id: Hash([0; 32]),
             parameters,
             coin_public_key,
@@ -308,7 +313,7 @@ impl Configuration {
     /// Returns whether the protocol version has the encoding of `transfer`: markers need version 4.
     #[inline]
     pub fn can_decode(&self, transfer: TransferRef<'_>) -> bool {
-        !transfer.is_marker() || self.get_protocol_version() >= 4
+        !transfer.is_marker() || self.get_rules().has_permanent_ids()
     }
 
     /// Returns whether `index` is one of the validators.
@@ -336,6 +341,11 @@ impl Configuration {
     /// The version of the rules.
     pub fn get_protocol_version(&self) -> u32 {
         self.contents.protocol_version
+    }
+
+    /// The rules of [`Self::get_protocol_version`].
+    pub fn get_rules(&self) -> ProtocolVersion {
+        self.contents.get_rules()
     }
 
     /// The last slot of protocol version 1: 0 if there is none, and `u64::MAX` before the upgrade.

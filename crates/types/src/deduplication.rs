@@ -196,7 +196,7 @@ impl IdRules {
     pub fn from_configuration(configuration: &Configuration) -> Self {
         match configuration.get_parameters().deduplication_window_ms {
             None => Self::Version1,
-            Some(window_ms) if configuration.get_protocol_version() < 4 => {
+            Some(window_ms) if !configuration.get_rules().has_permanent_ids() => {
                 Self::Windowed { window_ms }
             }
             Some(window_ms) => Self::Version4 { window_ms },

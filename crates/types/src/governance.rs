@@ -6,6 +6,7 @@ mod dealing;
 mod history;
 mod participant;
 mod record;
+pub(crate) mod revoked_keys;
 mod state;
 mod validator_change;
 

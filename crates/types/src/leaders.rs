@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::legacy::rotate_leaders;
 use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
 
 /// Backups are preferably the first leaders of this many slots earlier. Validators have just seen
@@ -99,7 +100,7 @@ impl LeaderSchedule {
             "slots must be consecutive"
         );
         let leaders = &self.slots[0].0;
-        let is_counted = configuration.get_protocol_version() >= 2
+        let is_counted = configuration.get_rules().has_execution_summary()
             && header.timestamp_ms <= start_ms.saturating_add(FailedLeaders::MAX_SLOT_DELAY_MS);
         let failed_count = leaders
             .iter()
@@ -161,8 +162,7 @@ impl LeaderSchedule {
             .skip(TRIED_SLOT_DISTANCES.start)
             .collect();
         eligible.sort_by_key(|info| !tried.contains(&info.index));
-        // From version 3 on a slot's leaders span all regions, so that fewer outages hit them all.
-        let is_spanning = configuration.get_protocol_version() >= 3;
+        let is_spanning = configuration.get_rules().has_spanning_leaders();
         while leaders.len() < view_count.min(eligible.len()) {
             let remaining = eligible
                 .iter()
@@ -201,25 +201,4 @@ fn exclude_regions<'a>(
         candidates.retain(is_kept);
     }
     candidates
-}
-
-/// Protocol version 1: a fixed rotation over which each region's validators are spread evenly.
-fn rotate_leaders(
-    configuration: &Configuration,
-    slot: Slot,
-    view_count: usize,
-) -> Vec<ValidatorIndex> {
-    let (regions, mut order) = (configuration.list_regions(), Vec::new());
-    for (region, members) in regions.iter().enumerate() {
-        for (index, validator) in members.iter().enumerate() {
-            let phase = (index * regions.len() + region) as u64 * (1 << 32) / members.len() as u64;
-            order.push((phase, *validator));
-        }
-    }
-    order.sort_unstable();
-    let rotation = order.iter().map(|(_, validator)| *validator).cycle();
-    rotation
-        .skip((slot.0 % order.len() as u64) as usize)
-        .take(view_count)
-        .collect()
 }

@@ -31,6 +31,7 @@ mod identity;
 mod identity_state;
 mod keys;
 mod leaders;
+mod legacy;
 mod marker;
 mod memoization;
 mod merkle;
@@ -81,6 +82,7 @@ pub use identity::{
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
 pub use leaders::{FailedLeaders, LeaderSchedule};
+pub use legacy::ProtocolVersion;
 pub use marker::{ImportedId, Marker};
 pub use merkle::Sibling;
 pub use outcomes::{Outcome, OutcomeProof, SkippedTransfer};

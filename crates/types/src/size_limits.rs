@@ -1,6 +1,7 @@
 //! Upper bounds on the encodings that validators and clients receive.
 
-use crate::{Configuration, IndexUpdate, Parameters, Signature, Transfer};
+use crate::governance::revoked_keys::RevokedKeys;
+use crate::{Configuration, IndexUpdate, Parameters, PublicKey, Signature, Transfer};
 
 /// A transfer in a bundle takes no more of a block than its body.
 const MIN_BODY_BYTES: usize = Transfer::MIN_BYTE_SIZE - size_of::<Signature>();
@@ -65,6 +66,7 @@ impl MessageLimits {
         let amendment_bytes =
             Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES + member_count * MEMBER_BYTES;
         let state_bytes = MAX_SCHEDULE_BYTES
+            + RevokedKeys::MAX_COUNT * size_of::<PublicKey>()
             + member_count * (MEMBER_BYTES + HEAD_BYTES + IDENTITY_BYTES)
             + validator_count * (MAX_VALIDATOR_BYTES + MAX_PARTICIPANT_BYTES)
             + validator_count.pow(2) * MAX_PAIR_BYTES;

@@ -141,18 +141,15 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
             protocol_version,
             deduplication_window_ms,
         } => {
-            let describe_window =
-                |window_ms| format!(", with deduplication_window_ms = {window_ms}");
-            let present_window = baseline.describe_present(|configuration| {
-                describe_window(configuration.get_parameters().get_deduplication_window_ms())
+            let window = deduplication_window_ms.map_or(String::new(), |window_ms| {
+                format!(", with deduplication_window_ms = {window_ms}")
             });
             format!(
-                "Switch to protocol version {protocol_version}{}{}. This cannot be undone, and validators whose release lacks that version stop following the chain.",
+                "Switch to protocol version {protocol_version}{}{window}. This cannot be undone, and validators and clients whose release lacks that version stop following the chain.",
                 baseline.describe_present(|configuration| format!(
                     " (now {})",
                     configuration.get_protocol_version()
                 )),
-                deduplication_window_ms.map_or(present_window, describe_window)
             )
         }
     }

@@ -33,7 +33,6 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
     assert_eq!(load_document(json!(proposal)).as_ref(), Ok(&proposal));
     let other_key = json!(SecretKey::generate().get_public_key());
     let two_lines = json!([{"type": "move_validator", "index": 0, "region": "eu\n  2. Nothing", "address": "host:1"}]);
-    let short_window = json!([{"type": "set_protocol_version", "protocol_version": 2, "deduplication_window_ms": 86_400_000}]);
     for (pointers, field, value, expected) in [
         (
             &[""][..],
@@ -49,12 +48,6 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
         ),
         (&[""], "version", json!(2), "expected 1, found 2"),
         (&["/change"], "operations", two_lines, "printable ASCII"),
-        (
-            &["/change"],
-            "operations",
-            short_window,
-            "take effect twice",
-        ),
         (
             &["/change/operations/0"],
             "name",

@@ -116,10 +116,13 @@ pub(super) fn find_activations(
         .iter()
         .enumerate()
         .filter_map(|(index, operation)| {
-            let is_lasting = *operation != Operation::CancelValidatorChange
-                && !operations[index + 1..]
-                    .iter()
-                    .any(|later| is_overridden(operation, later));
+            // No configuration shows these two, so `is_reflected` would hold before their execution.
+            let is_lasting = !matches!(
+                operation,
+                Operation::CancelValidatorChange | Operation::SetIdLimits { .. }
+            ) && !operations[index + 1..]
+                .iter()
+                .any(|later| is_overridden(operation, later));
             is_lasting.then_some(operation)
         });
     let (set_operations, other_operations): (Vec<_>, _) =

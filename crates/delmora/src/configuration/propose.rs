@@ -18,7 +18,7 @@ pub struct Arguments {
     /// The public proposal file to create [default: change-NUMBER.json].
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// The hours after which approvals expire, at most 744. Protocol versions before 3 have no expiry.
+    /// The hours after which approvals expire, at most 744.
     #[arg(long, value_name = "HOURS", default_value_t = 168)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_HOURS))]
     valid_hours: u64,
@@ -59,7 +59,14 @@ struct Operations {
     /// Sets the limit on a block's size.
     #[arg(long, value_name = "BYTES")]
     max_block_bytes: Option<u64>,
-    /// Switches to the next protocol version.
+    /// Sets a member's quota of permanent ids, or with `default` that of every member without its
+    /// own limits. Payments stop at 7/8 of it. It needs protocol version 4 in force.
+    #[arg(long, value_name = "ID|default=COUNT", num_args = 1.., value_parser = parse_limit)]
+    permanent_id_quota: Vec<MemberLimit>,
+    /// Sets in the same way how many ids of earlier protocol versions a member's migration may import.
+    #[arg(long, value_name = "ID|default=COUNT", num_args = 1.., value_parser = parse_limit)]
+    import_allowance: Vec<MemberLimit>,
+    /// Switches to the next protocol version. This cannot be undone.
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
 }
@@ -72,6 +79,23 @@ fn parse_move(text: &str) -> Result<Operation> {
         region: region.into(),
         address: address.into(),
     })
+}
+
+/// A count for one member, or for those without their own limits.
+type MemberLimit = (Option<MemberId>, u64);
+
+fn parse_limit(text: &str) -> Result<MemberLimit> {
+    let parse_fields = || {
+        let (member, count) = text.split_once('=')?;
+        let id = match member {
+            "default" => None,
+            _ => Some(MemberId(member.parse().ok()?)),
+        };
+        Some((id, count.parse().ok()?))
+    };
+    parse_fields().context(
+        "expected a member's id or `default`, then `=` and a count in digits, such as 7=64000000",
+    )
 }
 
 impl Operations {
@@ -110,6 +134,20 @@ impl Operations {
             self.max_block_bytes
                 .map(|max_block_bytes| Operation::SetMaxBlockBytes { max_block_bytes }),
         );
+        let quotas =
+            (self.permanent_id_quota.into_iter()).map(|(id, count)| (id, Some(count), None));
+        let allowances =
+            (self.import_allowance.into_iter()).map(|(id, count)| (id, None, Some(count)));
+        // A member's first own limit copies the other from the defaults, so those change first.
+        let mut limits = Vec::from_iter(quotas.chain(allowances));
+        limits.sort_by_key(|(id, ..)| id.is_some());
+        operations.extend(limits.into_iter().map(|(id, quota, import_allowance)| {
+            Operation::SetIdLimits {
+                id,
+                quota,
+                import_allowance,
+            }
+        }));
         operations.extend(self.protocol_version.map(|protocol_version| {
             Operation::SetProtocolVersion {
                 protocol_version,
@@ -171,4 +209,19 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         configuration.get_validator_count()
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_names_its_member_or_the_default() {
+        assert_eq!(parse_limit("7=64").unwrap(), (Some(MemberId(7)), 64));
+        assert_eq!(parse_limit("default=0").unwrap(), (None, 0));
+        for text in ["64", "=64", "7=", "7=-1", "7=6,4", "all=64", "7=1=2"] {
+            let error = parse_limit(text).unwrap_err().to_string();
+            assert!(error.contains("such as 7=64000000"), "{text}: {error}");
+        }
+    }
 }

@@ -8,19 +8,22 @@ use delmora_ceremony::describe_location;
 use delmora_client::Client;
 use delmora_types::api::ChangeStatus;
 use delmora_types::{Configuration, print_diagnostic, print_line};
+use tokio::time::timeout;
 
 use super::approve::print_proposal;
+use super::usage::describe_usage;
 use crate::banking::{OfflineArguments, run_until_interrupt};
 
 /// A validator stores a proof slightly after its status counts it.
 const PROOF_DELAY: Duration = Duration::from_secs(2);
+const USAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A proposal to verify and describe.
     #[arg(group = "offline")]
     proposal: Option<PathBuf>,
-    /// Prints {"configuration", "changes"} as JSON. Only the configuration is verified. "changes" is null if the validators contradict each other.
+    /// Prints {"configuration", "changes", "identity_usage"} as JSON. Only the configuration is verified. "changes" is null if the validators contradict each other.
     #[arg(long, conflicts_with = "proposal")]
     json: bool,
     #[command(flatten)]
@@ -38,22 +41,30 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         if let Ok(status) = &status {
             require_stated_proofs(&client, status).await?;
         }
-        Ok(status)
+        let usage = timeout(USAGE_TIMEOUT, client.fetch_identity_usage()).await;
+        let usage = usage
+            .map_err(anyhow::Error::from)
+            .and_then(|usage| Ok(usage?));
+        Ok((status, usage))
     };
-    let (status, configuration) = (
+    let ((status, usage), configuration) = (
         run_until_interrupt(fetch_status, "interrupted")?,
         network.get_configuration(),
     );
     let status = (status.inspect_err(|dissent| print_diagnostic!("warning: {dissent}"))).ok();
+    let usage = usage.inspect_err(|error| {
+        print_diagnostic!("warning: the members' use of permanent ids is unavailable, as from validators of release 0.4.0: {error}")
+    }).ok();
     let text = match arguments.json {
         true => format!(
             "{:#}",
-            serde_json::json!({"configuration": configuration, "changes": status})
+            serde_json::json!({"configuration": configuration, "changes": status, "identity_usage": usage})
         ),
         false => {
             let mut lines = describe_configuration(&configuration);
             lines
                 .extend((status.iter()).flat_map(|status| describe_status(status, &configuration)));
+            lines.extend(usage.iter().flat_map(describe_usage));
             lines.join("\n")
         }
     };

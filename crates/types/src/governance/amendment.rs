@@ -107,7 +107,7 @@ impl Amendment {
     /// Returns the configuration after `previous`.
     pub(crate) fn amend_configuration(&self, previous: &Configuration) -> Result<Configuration> {
         let mut contents = previous.get_contents().clone();
-        if contents.protocol_version == 1 {
+        if !contents.get_rules().has_execution_summary() {
             contents.version_2_slot = self.first_slot;
         }
         contents.number = contents.number.saturating_add(1);

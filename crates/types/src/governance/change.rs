@@ -62,7 +62,7 @@ pub enum Operation {
     CancelValidatorChange,
     /// Sets the parameter of that name.
     SetMaxBlockBytes { max_block_bytes: u64 },
-    /// Moves to the next protocol version. `deduplication_window_ms` is absent or the default.
+    /// Moves to the next protocol version. Only the change from version 1 can have `deduplication_window_ms`.
     SetProtocolVersion {
         protocol_version: u32,
         deduplication_window_ms: Option<u64>,
@@ -141,7 +141,7 @@ impl Change {
         Self {
             number,
             operations,
-            expires_at_ms: (configuration.get_protocol_version() >= 3).then_some(expires_at_ms),
+            expires_at_ms: (configuration.get_rules().has_change_expiry()).then_some(expires_at_ms),
         }
     }
 
@@ -157,30 +157,8 @@ impl Change {
         }
     }
 
-    /// Requires that an upgrade keeps the window from which protocol version 1 derives deadlines. With
-    /// another, one row with one date has two deadlines, and both bodies can take effect.
-    ///
-    /// Approval and admission call it. Execution does not, because existing chains may hold such a change.
-    pub fn check_upgrade_window(&self) -> Result<()> {
-        let expected = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
-        for operation in &self.operations {
-            if let Operation::SetProtocolVersion {
-                deduplication_window_ms: Some(window_ms),
-                ..
-            } = *operation
-            {
-                ensure!(
-                    window_ms == expected,
-                    "deduplication_window_ms",
-                    "expected {expected}, found {window_ms}; with another window, a transfer that is signed before and after the upgrade can take effect twice"
-                );
-            }
-        }
-        Ok(())
-    }
-
     /// Refuses a member key that one of the `participants` of a key generation has, which would block
-    /// later changes. Like [`Self::check_upgrade_window`], it is no part of execution.
+    /// later changes. It is a rule of admission, and no part of execution.
     pub(super) fn check_member_keys(&self, participants: &[Participant]) -> Result<()> {
         self.operations
             .iter()
@@ -226,12 +204,7 @@ impl Change {
             "operations",
             "expected at least one"
         );
-        ensure!(
-            contents.protocol_version > 1
-                || matches!(self.operations[..], [Operation::SetProtocolVersion { .. }]),
-            "operations",
-            "protocol version 1 accepts only the change to version 2"
-        );
+        contents.get_rules().check_operations(&self.operations)?;
         let (mut added, mut removed) = (Vec::new(), Vec::new());
         for operation in self.operations.iter().cloned() {
             let members = &mut contents.members;

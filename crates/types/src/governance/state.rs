@@ -3,11 +3,13 @@
 mod executor;
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::executor::Executor;
+use super::revoked_keys::RevokedKeys;
 use super::{
     Amendment, Change, ConfigurationProof, EncryptedShares, GovernanceRecord, Operation,
     Participant, ValidatorChange,
@@ -32,8 +34,9 @@ struct Scheduled {
 }
 
 /// The stored form of [`Governance`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct GovernanceSnapshot {
+    revoked_keys: RevokedKeys,
     /// The last anchored configuration, unless it is the genesis.
     anchored: Option<Arc<ConfigurationContents>>,
     scheduled: Vec<Scheduled>,
@@ -45,6 +48,31 @@ pub(crate) struct GovernanceSnapshot {
     coin_shares: Vec<EncryptedShares>,
     /// The slot in which each validator last changed its own address.
     move_slots: BTreeMap<ValidatorIndex, Slot>,
+}
+
+impl BorshSerialize for GovernanceSnapshot {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.revoked_keys.write_prefix(writer)?;
+        (&self.anchored, &self.scheduled, self.change_count).serialize(writer)?;
+        (self.next_validator_index, &self.validator_change).serialize(writer)?;
+        (&self.coin_shares, &self.move_slots).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for GovernanceSnapshot {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (revoked_keys, mut reader) = RevokedKeys::read_prefix(reader)?;
+        Ok(Self {
+            revoked_keys,
+            anchored: Option::deserialize_reader(&mut reader)?,
+            scheduled: Vec::deserialize_reader(&mut reader)?,
+            change_count: u64::deserialize_reader(&mut reader)?,
+            next_validator_index: u32::deserialize_reader(&mut reader)?,
+            validator_change: Option::deserialize_reader(&mut reader)?,
+            coin_shares: Vec::deserialize_reader(&mut reader)?,
+            move_slots: BTreeMap::deserialize_reader(&mut reader)?,
+        })
+    }
 }
 
 impl GovernanceSnapshot {
@@ -150,11 +178,7 @@ impl Governance {
     /// G3: returns the first slot of the next configuration, if the records of `slot` cause it.
     pub(crate) fn compute_first_slot(&self, slot: Slot) -> Slot {
         let latest = self.get_latest();
-        // Version 2 changes only execution, and its first slot must commit to the change.
-        match latest.get_protocol_version() {
-            1 => slot,
-            _ => slot + latest.get_parameters().window + 1,
-        }
+        slot + (latest.get_rules()).get_change_delay(latest.get_parameters().window)
     }
 
     /// The number of the last executed [`Change`].
@@ -246,7 +270,6 @@ impl Governance {
 
     /// Refuses the changes that are wrong, although execution accepts them in some protocol version.
     fn check_admission(&self, change: &Change) -> Result<()> {
-        change.check_upgrade_window()?;
         if let Some(validator_change) = self.get_validator_change() {
             change.check_member_keys(validator_change.get_participants())?;
         }

@@ -11,8 +11,8 @@ use crate::governance::{
 };
 use crate::identity_state::IdLimitChange;
 use crate::{
-    Configuration, ConfigurationContents, Error, GenesisVerifier, PublicKey, Result, Signature,
-    Slot, ValidatorIndex,
+    Configuration, ConfigurationContents, Error, GenesisVerifier, ProtocolVersion, PublicKey,
+    Result, Signature, Slot, ValidatorIndex,
 };
 
 /// Each costs a multi-exponentiation. Later ones are skipped, and their dealers send them again.
@@ -68,14 +68,7 @@ impl<'a> Executor<'a> {
 
     pub(super) fn execute_record(&mut self, record: GovernanceRecord) -> Result<()> {
         let (latest, network_id) = (self.parent.get_latest(), self.contents.network_id);
-        // The upgrade from version 1 is the only change of its slot, because it takes effect at once.
-        let is_upgrade =
-            matches!(record, GovernanceRecord::Change { .. }) && self.state.change_count == 0;
-        ensure!(
-            latest.get_protocol_version() > 1 || is_upgrade,
-            "record",
-            "protocol version 1 accepts only the change to version 2"
-        );
+        (latest.get_rules()).check_record(&record, self.state.change_count)?;
         match record {
             GovernanceRecord::Change { change, approvals } => {
                 self.check_change_validity(&change)?;
@@ -136,16 +129,17 @@ impl<'a> Executor<'a> {
             "expected {expected}, found {found}"
         );
         let (version, timestamp_ms) = (self.protocol_version, self.timestamp_ms);
+        let rules = ProtocolVersion::from_number(version);
         ensure!(
-            change.expires_at_ms.is_some() == (version >= 3),
+            change.expires_at_ms.is_some() == rules.has_change_expiry(),
             "expires_at_ms",
             "a change has it from protocol version 3 on, and version {version} is in force; propose the change again"
         );
         // Release 0.4.0 cannot decode such a record, so it must not count among the approval checks.
         ensure!(
-            version >= 4 || change.iter_limit_changes().next().is_none(),
+            rules.has_permanent_ids() || change.iter_limit_changes().next().is_none(),
             "operations",
-            "limits on ids need protocol version 4, and version {version} is in force"
+            "limits on ids need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
@@ -158,7 +152,8 @@ impl<'a> Executor<'a> {
 
     pub(super) fn execute_change(&mut self, change: &Change) -> Result<()> {
         self.check_change_validity(change)?;
-        if self.protocol_version >= 3 {
+        let rules = ProtocolVersion::from_number(self.protocol_version);
+        if rules.checks_cancellations() {
             self.state.check_cancellation(change)?;
         }
         let (known, mut next_index) = (
@@ -192,6 +187,10 @@ impl<'a> Executor<'a> {
             contents,
             participants,
         } = change.compute_effect(self.contents.clone(), assign_index)?;
+        if rules.has_revoked_keys() {
+            self.state.revoked_keys = (self.state.revoked_keys)
+                .append_change(&self.contents.members, &contents.members)?;
+        }
         (
             self.contents,
             self.state.change_count,
@@ -284,7 +283,8 @@ impl<'a> Executor<'a> {
             let is_key_zero = set.coin_public_key.is_identity();
             let has_zero_share =
                 (set.validators.iter()).any(|validator| validator.coin_public_share.is_identity());
-            if protocol_version < 3 && (is_key_zero || has_zero_share) {
+            let rules = ProtocolVersion::from_number(protocol_version);
+            if rules.discards_records_on_zero_key() && (is_key_zero || has_zero_share) {
                 return None;
             }
             // A zero key takes more than `f` faulty participants. The old set then continues.
