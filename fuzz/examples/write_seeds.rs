@@ -96,7 +96,47 @@ fn write_http_seeds(request: &SubmitRequest, lookup: &LookupRequest) {
     }
 }
 
+fn write_version_4_seeds() {
+    let debtor_member = MemberId(0);
+    let import = ImportedId {
+        id: [1; 16],
+        slot: Slot(1),
+        fingerprint: [2; 16],
+    };
+    let batch = Marker::Batch {
+        row_count: 3,
+        digest: Hash([3; 32]),
+    };
+    let markers = [
+        (Marker::Cancel, [4; 16]),
+        (batch, derive_batch_marker_id("March", 1)),
+        (
+            Marker::Import(vec![import; 2]),
+            make_dated_id(GENESIS_TIME_MS, ""),
+        ),
+        (Marker::Progress(Slot(1)), derive_progress_marker_id(1)),
+        (Marker::Migrated, derive_migrated_marker_id()),
+    ]
+    .map(|(marker, id)| {
+        sign_body(&marker.to_body(TransferKey { debtor_member, id }, GENESIS_TIME_MS + 60_000))
+    });
+    for marker in &markers {
+        write_seed("transfers", marker.as_bytes());
+        write_seed("json", json!(marker).to_string().as_bytes());
+    }
+    let mut ledger = Ledger::from_genesis();
+    let block = ledger.append_block(GENESIS_TIME_MS, &[markers.into()]);
+    let updates = block.list_index_updates(NETWORK.genesis.get_parameters());
+    write_binary_seed(
+        7,
+        PermanentRecord::new(PermanentLog::EMPTY, Slot(1), &updates).unwrap(),
+    );
+    write_binary_seed(8, ledger.0.state.to_snapshot());
+    write_binary_seed(0, block);
+}
+
 fn main() {
+    write_version_4_seeds();
     let (block, transfer) = (build_example_block(), sign_transfer(2));
     let receipt = build_receipt(&block, 1);
     let checkpoint = ChainProof::Checkpoint(sign_checkpoint(&block.link, &[0, 1]));

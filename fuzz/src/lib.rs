@@ -8,6 +8,9 @@ use std::fmt::Debug;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// That of [`fixtures::NETWORK`].
+const PROTOCOL_VERSION: u32 = 4;
+
 /// Decodes `bytes`, and requires that an accepted value has no other encoding.
 pub fn decode_canonical<T: BorshDeserialize + BorshSerialize + Debug>(bytes: &[u8]) -> Option<T> {
     let value = borsh::from_slice(bytes).ok()?;

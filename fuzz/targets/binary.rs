@@ -6,7 +6,7 @@ use delmora_core::{Message, Record};
 use delmora_fuzz::decode_canonical;
 use delmora_fuzz::fixtures::{NETWORK, VERIFIER, sign_transfer};
 use delmora_types::api::{BlockStreamItem, SubmitResponse};
-use delmora_types::{ChainProof, FinalizedBlock, Receipt};
+use delmora_types::{ChainProof, ChainState, FinalizedBlock, PermanentRecord, Receipt};
 
 fn check_input(input: &[u8]) -> Option<()> {
     let (genesis, verifier) = (&NETWORK.genesis, &*VERIFIER);
@@ -49,6 +49,14 @@ fn check_input(input: &[u8]) -> Option<()> {
         }
         5 => decode_canonical::<Message>(bytes).map(drop),
         6 => decode_canonical::<Record>(bytes).map(drop),
+        7 => decode_canonical::<PermanentRecord>(bytes).map(|record| _ = record.compute_log()),
+        8 => {
+            // Validators restore a peer's state before they compare it with its commitment.
+            let snapshot = borsh::from_slice(bytes).ok()?;
+            let state = ChainState::from_snapshot(genesis, snapshot).ok()?;
+            assert!(!state.encode_schedule(state.get_link().slot).is_empty());
+            None
+        }
         _ => None,
     }
 }

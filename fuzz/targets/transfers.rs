@@ -18,6 +18,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let single = view.to_body().with_signature(view.get_signature()).ok();
         let expected = view.get_bundle().is_none().then_some(transfer);
         assert_eq!(single.as_ref(), expected);
+        // A marker has one encoding.
+        if let Some(marker) = view.get_marker() {
+            assert_eq!(
+                marker.to_body(view.get_key(), view.get_expires_at_ms()),
+                view.to_body()
+            );
+        }
+        assert_eq!(view.is_marker(), view.get_currency().starts_with('#'));
         let stored = Bytes::copy_from_slice(transfer.as_bytes());
         assert_eq!(&Transfer::decode(stored).unwrap(), transfer);
         let json = serde_json::to_vec(transfer).unwrap();

@@ -26,6 +26,9 @@ fn create_genesis(max_block_bytes: usize, validator_count: usize, member_count: 
     deal_network(1, parameters, &locations, member_count)
         .unwrap()
         .genesis
+        // Its repeats extend entries. In version 4, only those of earlier slots can.
+        .with_protocol_version(3)
+        .unwrap()
 }
 
 /// The most validators, with the highest indexes.
@@ -236,5 +239,27 @@ fn largest_live_messages_fit_the_smallest_configuration() {
             "{}",
             <&str>::from(&message)
         );
+    }
+}
+
+/// The bounds assume one outcome and one index update for each smallest body of a block.
+#[test]
+fn an_import_has_smaller_results_than_the_smallest_bodies_of_its_size() {
+    let key = TransferKey {
+        debtor_member: MemberId(0),
+        id: make_dated_id(GENESIS_TIME_MS, ""),
+    };
+    let import = ImportedId {
+        id: [0; 16],
+        slot: Slot(1),
+        fingerprint: [0; 16],
+    };
+    let min_body_bytes = Transfer::MIN_BYTE_SIZE - size_of::<Signature>();
+    for count in 1..=Marker::MAX_IMPORT_COUNT {
+        let body = Marker::Import(vec![import; count]).to_body(key, 0);
+        let marker = body.with_signature(Signature([0; 64])).unwrap();
+        let update_count = marker.as_ref().iter_index_keys().count();
+        assert_eq!(update_count, count + 1);
+        assert!(update_count * min_body_bytes <= marker.as_ref().get_body().len());
     }
 }

@@ -7,6 +7,8 @@ use delmora_types::api::SubmitRequest;
 use delmora_types::*;
 use proptest::prelude::*;
 
+const PROTOCOL_VERSION: u32 = 4;
+
 const SIGNATURE_OFFSET: usize = 35;
 
 fn sign_bundle(ids: std::ops::Range<u128>) -> Vec<Transfer> {

@@ -10,6 +10,8 @@ use delmora_types::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+const PROTOCOL_VERSION: u32 = 3;
+
 const WINDOW_MS: u64 = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
 const START_MS: u64 = GENESIS_TIME_MS;
 
@@ -194,7 +196,12 @@ proptest! {
                     ..TransferResult::new(transfer.as_ref().get_key(), TransferStatus::Finalized)
                 };
                 match verify_result(&result, submitted).unwrap() {
-                    Some(Verdict::Finalized) => prop_assert!(transfer == submitted),
+                    Some(Verdict::Finalized) => {
+                        // I3: another attempt of this payment, unless it precedes this attempt's date.
+                        let date_ms = submitted.as_ref().get_expires_at_ms() - WINDOW_MS * 7 / 8;
+                        prop_assert!(transfer.as_ref().is_same_payment(submitted.as_ref()));
+                        prop_assert!(transfer == submitted || receipt.header.timestamp_ms >= date_ms);
+                    }
                     Some(Verdict::Duplicate) => {
                         prop_assert!(transfer.as_ref().is_same_payment(submitted.as_ref()));
                         prop_assert!(own_slots.is_empty());

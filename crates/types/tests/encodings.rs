@@ -13,6 +13,8 @@ use proptest::sample::Index;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
+const PROTOCOL_VERSION: u32 = 4;
+
 fn assert_binary_round_trip<T: BorshSerialize + BorshDeserialize + PartialEq + Debug>(value: &T) {
     let bytes = borsh::to_vec(value).unwrap();
     assert_eq!(&borsh::from_slice::<T>(&bytes).unwrap(), value);

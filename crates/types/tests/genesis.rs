@@ -8,6 +8,8 @@ use common::*;
 use delmora_types::*;
 use serde_json::json;
 
+const PROTOCOL_VERSION: u32 = 4;
+
 #[test]
 fn invalid_genesis_is_rejected_with_the_cause() {
     let original = json!(NETWORK.genesis);
@@ -16,7 +18,7 @@ fn invalid_genesis_is_rejected_with_the_cause() {
     for (pointer, value, expected) in [
         ("/version", json!(1), "found version 1"),
         ("/version", json!(3), "network_id"),
-        ("/version", json!(4), "4 is outside 1..=3"),
+        ("/version", json!(5), "5 is outside 1..=4"),
         (
             "/parameters/window",
             json!(65),

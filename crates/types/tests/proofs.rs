@@ -7,6 +7,8 @@ use delmora_types::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+const PROTOCOL_VERSION: u32 = 4;
+
 #[test]
 fn slot_clock_moves_forward_only_after_a_long_delay() {
     let mut ledger = Ledger::from_genesis();

@@ -10,6 +10,8 @@ use delmora_types::{
 };
 use proptest::prelude::*;
 
+const PROTOCOL_VERSION: u32 = 4;
+
 fn build_pairs(finalized: &FinalizedBlock, indexes: &[usize]) -> Vec<(Transfer, Receipt)> {
     let (transfers, slot_proof) = (
         Vec::from_iter(finalized.block.iter_transfers()),

@@ -140,7 +140,7 @@ fn an_unconfirmed_baseline_contributes_only_the_keys_of_validators() {
             &format!("  3. Remove validator 0 (key {key})."),
             "  4. Remove validator 1.",
             "  5. Set max_block_bytes to 1000000.",
-            "  6. Switch to protocol version 4. This cannot be undone, and validators whose release lacks that version stop following the chain.",
+            "  6. Switch to protocol version 4. This cannot be undone, and validators and clients whose release lacks that version stop following the chain.",
             "The new set replaces any set that is approved and still lacks its coin key.",
         ]
     );

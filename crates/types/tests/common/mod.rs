@@ -9,8 +9,12 @@ use delmora_types::*;
 
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
 
-pub static NETWORK: LazyLock<DealtNetwork> =
-    LazyLock::new(|| deal_test_network(4).with_protocol_version(2).unwrap());
+/// It starts with the `PROTOCOL_VERSION` of the crate that includes this module.
+pub static NETWORK: LazyLock<DealtNetwork> = LazyLock::new(|| {
+    deal_test_network(4)
+        .with_protocol_version(crate::PROTOCOL_VERSION)
+        .unwrap()
+});
 pub static VERIFIER: LazyLock<GenesisVerifier> =
     LazyLock::new(|| GenesisVerifier::new(&NETWORK.genesis));
 

@@ -104,7 +104,7 @@ fn a_change_needs_a_quorum_and_is_executed_whole() {
         ),
         (
             Operation::SetProtocolVersion {
-                protocol_version: 4,
+                protocol_version: 5,
                 deduplication_window_ms: Some(50_000),
             },
             "never changes",
@@ -329,26 +329,6 @@ fn expiring_changes_do_not_affect_a_block_of_version_2() {
         .map(|expires_at_ms| chain.sign_change(build_suspension_change(1, expires_at_ms)));
     chain.append_block(changes.iter().map(GovernanceRecord::to_batch).collect());
     assert_eq!(chain.get_governance().get_change_count(), 1);
-}
-
-#[test]
-fn an_upgrade_to_another_window_is_not_admitted() {
-    let chain = Chain::new(4, None);
-    let check_upgrade = |deduplication_window_ms| {
-        let record = chain.approve_change(vec![Operation::SetProtocolVersion {
-            protocol_version: 2,
-            deduplication_window_ms,
-        }]);
-        chain.ledger.state.check_record(&record)
-    };
-    let default_ms = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
-    for window_ms in [default_ms / 3, default_ms + 1] {
-        assert_error_contains(check_upgrade(Some(window_ms)), "take effect twice");
-    }
-    assert_eq!(
-        [None, Some(default_ms)].map(check_upgrade),
-        [Ok(()), Ok(())]
-    );
 }
 
 #[test]

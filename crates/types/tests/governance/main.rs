@@ -8,3 +8,6 @@ mod key_generation;
 mod privacy;
 mod statement_limit;
 mod trust;
+mod version_4;
+
+const PROTOCOL_VERSION: u32 = 4;

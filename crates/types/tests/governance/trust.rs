@@ -60,7 +60,8 @@ fn f_validators_of_a_grown_set_prove_nothing_with_the_threshold_of_the_old_one()
     let (chain, old_block, anchoring_block) = change_set(0, 3);
     let history = &chain.history;
     assert_error_contains(verify_absence(&chain, history, &[0, 1]), "at least 3");
-    assert_eq!(verify_absence(&chain, history, &[0, 1, 6]), Ok(()));
+    assert_error_contains(verify_absence(&chain, history, &[0, 1, 2, 6]), "expected 5");
+    assert_eq!(verify_absence(&chain, history, &[0, 1, 2, 3, 6]), Ok(()));
     assert_eq!(
         history.verify_slot_proof(&chain.network.prove_slot(&old_block)),
         ENDED_SET
@@ -115,7 +116,15 @@ fn old_votes_count_while_f_plus_1_of_their_signers_remain() {
         let (chain, old_block, _) = change_set(removed_count, 1);
         let votes = chain.network.prove_slot(&old_block);
         assert_eq!(chain.history.verify_slot_proof(&votes), expected);
-        assert_eq!(verify_absence(&chain, &chain.history, &[0, 1]), expected);
+        // An absence needs a quorum (T1).
+        let no_quorum = Err(Error::NoQuorum {
+            signer_count: 2,
+            quorum: 4,
+        });
+        assert_eq!(
+            verify_absence(&chain, &chain.history, &[0, 1]),
+            expected.and(no_quorum)
+        );
     }
 }
 
