@@ -3,6 +3,7 @@
 //! Each type has one binary encoding. Its borsh implementation reads and writes the big-endian
 //! layout of `docs/encodings.md`, so peer messages, WAL records and the public API agree.
 
+mod absence_rules;
 pub mod api;
 mod attestation;
 mod batch;
@@ -31,6 +32,7 @@ mod identity;
 mod identity_state;
 mod keys;
 mod leaders;
+mod legacy;
 mod marker;
 mod memoization;
 mod merkle;
@@ -52,6 +54,7 @@ mod statement;
 mod transfer;
 mod verifier;
 
+pub use absence_rules::{AbsenceCheck, AbsenceRules};
 pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
 pub use batch::Batch;
 pub use block::{Block, Header, Manifest};
@@ -81,6 +84,7 @@ pub use identity::{
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
 pub use leaders::{FailedLeaders, LeaderSchedule};
+pub use legacy::ProtocolVersion;
 pub use marker::{ImportedId, Marker};
 pub use merkle::Sibling;
 pub use outcomes::{Outcome, OutcomeProof, SkippedTransfer};
