@@ -260,6 +260,28 @@ fn a_stolen_key_is_suspended_and_replaced() {
     );
 }
 
+/// The header that anchors a slot follows it by 64 s here.
+#[test]
+fn a_receipt_gets_the_execution_votes_of_a_quorum_without_its_anchor() {
+    let (_network, mut validators, directory) = start_network_with(1_000, 64);
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    for _ in 0..2 {
+        run_successfully(path, &add_new_id(&format!("{PAY} member.toml")));
+        // Every remaining vote is needed.
+        validators.truncate(3);
+    }
+    let text = fs::read_to_string(path.join("receipts.jsonl")).unwrap();
+    let lines = text.lines().map(|line| serde_json::from_str(line).unwrap());
+    let proofs = lines
+        .flat_map(|line: serde_json::Value| [line["receipt"].clone(), line["anchors"][0].clone()]);
+    let has_quorum = |proof: &serde_json::Value| {
+        proof["execution"]["type"] == "votes" && !proof["execution"]["signatures"][2].is_null()
+    };
+    assert_eq!(proofs.filter(has_quorum).count(), 2, "{text}");
+    let finalized_slot = runtime.block_on(start_client(&runtime, path).get_finalized_slot());
+    assert!(finalized_slot.unwrap() < Slot(64));
+}
+
 #[test]
 fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesis() {
     let (network, retiring, directory) = start_network();
@@ -440,11 +462,21 @@ fn assert_ended_set_is_confirmed(path: &Path) {
     std::os::unix::fs::symlink(path.join("member-state"), path.join("home/delmora")).unwrap();
     assert!(verify_offline("receipts.jsonl").status.success());
 
-    // Earlier releases write no anchors.
+    // Earlier releases write no anchors, and only `f + 1` execution votes.
+    let keep_minority = |line: &str| {
+        let mut line: serde_json::Value = serde_json::from_str(line).unwrap();
+        if let Some(votes) = line.pointer_mut("/receipt/execution/signatures") {
+            votes.as_array_mut().unwrap().truncate(2);
+        }
+        // A line is recognized by its first field.
+        let version = line.as_object_mut().unwrap().remove("version").unwrap();
+        format!("{{\"version\":{version},{}\n", &line.to_string()[1..])
+    };
     let text = fs::read_to_string(path.join("receipts.jsonl")).unwrap();
     let lines = text
         .split_inclusive('\n')
-        .filter(|line| !line.contains("\"anchors\""));
+        .filter(|line| !line.contains("\"anchors\""))
+        .map(keep_minority);
     fs::write(path.join("unanchored.jsonl"), String::from_iter(lines)).unwrap();
     assert_prints(
         path,

@@ -111,6 +111,22 @@ fn a_checkpoint_of_a_replaced_set_needs_its_quorum() {
 }
 
 #[test]
+fn execution_votes_of_a_replaced_set_need_its_quorum() {
+    let (chain, old_block, _) = change_set(4, 4);
+    let (link, block_hash) = (old_block.link, old_block.block.get_block_hash());
+    let message =
+        build_execution_message(&chain.network_id, link.slot, &block_hash, &link.chain_hash);
+    for (signers, expected) in [(&[0, 1][..], ENDED_SET), (&[0, 1, 3], Ok(()))] {
+        let execution = ExecutionProof::Votes {
+            commitment: old_block.get_commitment().unwrap(),
+            signatures: sign_message(&chain, &message, signers),
+        };
+        let slot_proof = SlotProof::new(&old_block, execution);
+        assert_eq!(chain.history.verify_slot_proof(&slot_proof), expected);
+    }
+}
+
+#[test]
 fn old_votes_count_while_f_plus_1_of_their_signers_remain() {
     for (removed_count, expected) in [(0, Ok(())), (1, ENDED_SET)] {
         let (chain, old_block, _) = change_set(removed_count, 1);
