@@ -1,7 +1,7 @@
 //! P6 across the deduplication window: no block contradicts an answer that a client could hold.
 //! It follows `docs/encodings.md`, and shares no logic with the ledger.
 
-use delmora_types::{AbsenceClaim, FinalizedBlock, Hash, Outcome, Slot, TransferKey};
+use delmora_types::{AbsenceClaim, FinalizedBlock, Hash, Slot, TransferKey};
 use rustc_hash::FxHashMap;
 
 use crate::Verdict;
@@ -33,7 +33,7 @@ impl Answers {
         for (transfer, outcome) in finalized.iter_outcomes() {
             let (key, body_hash) = (transfer.get_key(), transfer.compute_body_hash());
             let answers = self.keys.entry(key).or_default();
-            if outcome == Outcome::Applied {
+            if outcome.uses_id() {
                 let expires_at_ms = transfer.get_expires_at_ms();
                 let is_covered =
                     answers.covered_until_ms >= transfer.get_deadline_ms(window_ms).or(Some(0));
@@ -57,7 +57,7 @@ impl Answers {
                 answers.applied_expiries_ms.push(expires_at_ms);
                 self.applied.push((transfer.into(), slot));
             }
-            if (outcome == Outcome::Applied || outcome.is_repeat())
+            if (outcome.uses_id() || outcome.is_repeat())
                 && !answers.settled_bodies.contains(&body_hash)
             {
                 answers.settled_bodies.push(body_hash);

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::api::{Api, ApiRequest, Caller};
 use crate::crypto::Keyring;
 use crate::scenario::START_WALL_MS;
+use crate::submissions::build_uuid_v7;
 use crate::{BankLoad, LatencyLog, Scenario, ValidatorSet};
 
 /// Longer than any halt, so that a bank never abandons a transfer.
@@ -170,7 +171,8 @@ impl Banks {
             let transfer = keyring.sign_transfer(&TransferBody {
                 debtor_member: MemberId(debtor as u32),
                 creditor_member: MemberId(creditor as u32),
-                id: self.random.random(),
+                id: build_uuid_v7(START_WALL_MS + now_ms, self.random.random::<u64>() >> 2)
+                    .to_be_bytes(),
                 expires_at_ms: START_WALL_MS + now_ms + lifetime_ms,
                 amount_minor: 1,
                 currency: "EUR".to_owned(),

@@ -8,12 +8,13 @@ use delmora_core::message::build_coin_message;
 use delmora_execution::MemoryLedger;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, LeaderSchedule, Slot, TransferKey, ValidatorIndex, View,
+    Hash, IdentityState, LeaderSchedule, Slot, TransferKey, ValidatorIndex, View,
 };
 
 use crate::Verdict;
 use crate::answers::Answers;
 use crate::crypto::Keyring;
+use crate::id_model::IdModel;
 use crate::violation::require;
 
 pub(crate) struct Chain {
@@ -28,6 +29,7 @@ pub(crate) struct Chain {
     speculation: Option<(Hash, ChainLink)>,
     /// Kept apart from `ledger`, so that P6 is not checked by the code that implements it.
     pub answers: Answers,
+    pub ids: IdModel,
 }
 
 impl Chain {
@@ -39,6 +41,12 @@ impl Chain {
             speculation: None,
             committees: vec![Committee::new(&keyring.genesis, &*keyring.verifier)],
             ledger: MemoryLedger::new(&keyring.genesis),
+            ids: IdModel::new(
+                keyring
+                    .genesis
+                    .get_parameters()
+                    .get_deduplication_window_ms(),
+            ),
             answers: Answers::default(),
         }
     }
@@ -95,6 +103,11 @@ impl Chain {
         Some(self.ledger.index.get(&key)?.slot).filter(|slot| *slot <= last)
     }
 
+    /// The identity state at the tip, from protocol version 4 on.
+    pub fn get_identity(&self) -> Option<&IdentityState> {
+        self.ledger.state.get_identity()
+    }
+
     pub fn is_applied_through(&self, key: TransferKey, last: Slot) -> bool {
         self.find_applied_slot(key, last).is_some()
     }
@@ -144,6 +157,8 @@ impl Chain {
             .get_parameters()
             .get_deduplication_window_ms();
         self.answers.record_block(&finalized, window_ms)?;
+        let parent = self.states.last().expect("slot 0 has a state");
+        self.ids.record_block(&finalized, parent.get_identity())?;
         let latest = self.ledger.state.get_governance().get_latest();
         if latest.get_number() == self.committees.len() as u64 {
             self.committees

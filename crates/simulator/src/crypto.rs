@@ -168,6 +168,12 @@ fn deal_keys(seed: u64, scenario: &Scenario) -> DealtNetwork {
         &validators,
         scenario.get_member_count(),
     )
+    .and_then(
+        |network| match scenario.parameters.deduplication_window_ms {
+            Some(_) => network.with_protocol_version(scenario.protocol_version),
+            None => Ok(network),
+        },
+    )
     .expect("scenario parameters are in range")
 }
 

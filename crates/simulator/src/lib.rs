@@ -23,6 +23,8 @@ mod driver;
 mod fault;
 mod fault_injection;
 mod fault_plan;
+mod id_model;
+mod identity_attack;
 mod ingress;
 mod invariants;
 mod latency;

@@ -38,6 +38,11 @@ pub enum PlannedChange {
     ToggleSuspension(MemberId),
     SetMaxBlockBytes(u64),
     RaiseProtocolVersion,
+    /// Sets the default limits. It waits until protocol version 4 is in force.
+    SetIdLimits {
+        quota: u64,
+        import_allowance: u64,
+    },
     MoveValidator,
     /// Adds the next unused validators, and removes random ones.
     ReplaceValidators {
@@ -161,13 +166,14 @@ impl Simulation {
             );
             changes.insert(self.random.random_range(0..=changes.len()), change);
         }
-        if self.keyring.genesis.get_protocol_version() == 1 {
-            changes.insert(0, PlannedChange::RaiseProtocolVersion);
+        if self.scenario.protocol_version == 3 {
+            let index = self.random.random_range(0..=changes.len());
+            changes.insert(index, PlannedChange::RaiseProtocolVersion);
             if self.scenario.seed.is_multiple_of(2) {
-                changes.insert(
-                    changes.len().div_ceil(2),
-                    PlannedChange::RaiseProtocolVersion,
-                );
+                changes.push(PlannedChange::SetIdLimits {
+                    quota: 64,
+                    import_allowance: 200,
+                });
             }
         }
         let mut delay_ms = 0;
@@ -230,6 +236,14 @@ impl Simulation {
             PlannedChange::RaiseProtocolVersion => Operation::SetProtocolVersion {
                 protocol_version: latest.get_protocol_version() + 1,
                 deduplication_window_ms: None,
+            },
+            PlannedChange::SetIdLimits {
+                quota,
+                import_allowance,
+            } => Operation::SetIdLimits {
+                id: None,
+                quota: Some(quota),
+                import_allowance: Some(import_allowance),
             },
             PlannedChange::RemoveValidator(index) => Operation::RemoveValidator { index },
             PlannedChange::CancelValidatorChange => Operation::CancelValidatorChange,
@@ -322,10 +336,9 @@ impl Simulation {
         self.operators.approved.take_if(|change| {
             let is_late =
                 change.operations == [Operation::CancelValidatorChange] && !is_generating_key;
-            change.operations.is_empty() || (is_late && in_force.get_protocol_version() >= 3)
+            change.operations.is_empty() || is_late
         });
         if let Some(change) = self.find_unexecuted_change().cloned() {
-            // A switch to protocol version 3 voids the earlier approvals.
             let change = Change::new(in_force, change.number, change.operations, u64::MAX);
             let (validators, message) = (
                 self.get_latest_validators(),

@@ -120,6 +120,8 @@ pub struct Scenario {
     /// Validator `i` is in region `i % region_count`.
     pub region_count: usize,
     pub parameters: Parameters,
+    /// That of the genesis, unless `parameters` have no deduplication window, which means version 1.
+    pub protocol_version: u32,
     /// One per validator.
     pub configs: Vec<Config>,
     /// At most `f` distinct validators. A validator may have several misbehaviors.
@@ -173,6 +175,8 @@ pub struct Scenario {
     pub is_traced: bool,
     /// Banks also sign ids again around the edges of the deduplication window.
     pub attacks_window: bool,
+    /// In protocol version 4, banks also renew and cancel payments, and migrate their ids.
+    pub attacks_identity: bool,
 }
 
 fn sample_config(random: &mut impl Rng) -> Config {
@@ -246,6 +250,8 @@ impl Scenario {
             max_unevicted_bytes: LedgerOptions::default().max_unevicted_bytes,
             is_traced: false,
             attacks_window: false,
+            attacks_identity: false,
+            protocol_version: 4,
         }
     }
 
@@ -311,6 +317,12 @@ impl Scenario {
                     .misbehaviors
                     .insert(0, (validator, Misbehavior::WindowReplayer));
             }
+        }
+        scenario.attacks_identity = seed % 4 == 1;
+        match seed % 16 {
+            5 | 11 => scenario.protocol_version = 3,
+            1 | 13 => scenario.parameters.permanent_id_quota = Some(64),
+            _ => {}
         }
         if seed % 4 == 2 {
             for validator in scenario.get_byzantine_validators().iter() {
@@ -383,8 +395,9 @@ impl Scenario {
             .iter_mut()
             .for_each(|(validator, _)| validator.0 += offset);
         scenario.retired_behavior = RetiredBehavior::sample_variant(random);
-        if random.random_ratio(1, 5) && !scenario.attacks_window {
-            scenario.parameters.deduplication_window_ms = None;
+        if random.random_ratio(1, 3) || scenario.protocol_version == 3 {
+            (scenario.protocol_version, scenario.attacks_identity) = (3, true);
+            scenario.parameters.permanent_id_quota = None;
         }
         scenario
     }

@@ -94,9 +94,10 @@ impl Simulation {
         let is_confirmed = (self.get_ledger_reader(node))
             .is_some_and(|reader| reader.check_assertion(assertion).unwrap_or(false));
         if is_confirmed && let Assertion::Absences(claims) = assertion {
-            claims
-                .iter()
-                .try_for_each(|claim| self.chain.answers.record_absence(claim))?;
+            for claim in claims {
+                self.chain.answers.record_absence(claim)?;
+                self.chain.ids.record_absence(claim)?;
+            }
         }
         self.push_input(
             node,

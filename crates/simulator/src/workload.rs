@@ -1,24 +1,19 @@
 //! Clients: they submit fresh, repeated, conflicting and expiring transfers to random validators.
 
 use delmora_core::Input;
-use delmora_types::{
-    AbsenceClaim, Header, MemberId, Transfer, TransferBody, UnsignedBundle, ValidatorIndex,
-};
+use delmora_execution::get_validity_ms;
+use delmora_types::{Header, MemberId, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::queue::Task;
 use crate::scenario::START_WALL_MS;
+use crate::submissions::build_uuid_v7;
 use crate::{Simulation, ValidatorSet};
 
 const RECENT_TRANSFER_COUNT: usize = 16;
 /// Stands for the API's quota: an origin with this many pending bytes accepts no more.
 const MAX_PENDING_BLOCKS: usize = 8;
-
-/// Returns a UUIDv7 with `time_ms`.
-fn build_uuid_v7(time_ms: u64, counter: u64) -> u128 {
-    u128::from(time_ms) << 80 | 7 << 76 | 2 << 62 | u128::from(counter)
-}
 
 impl Simulation {
     /// Starts or stops the random client load.
@@ -26,15 +21,20 @@ impl Simulation {
         self.workload.is_running = is_running;
     }
 
-    fn create_body(&mut self) -> TransferBody {
+    pub(crate) fn create_body(&mut self) -> TransferBody {
         self.workload.next_id += 1;
         let now_ms = START_WALL_MS + self.queue.now_ms;
         let window_ms = self.scenario.parameters.get_deduplication_window_ms();
-        let mut id = u128::from(self.workload.next_id);
-        if id.is_multiple_of(5) {
-            // A UUIDv7 of the future stays in the index for almost two windows (R7).
-            id = build_uuid_v7(now_ms + window_ms * 3 / 4, self.workload.next_id);
-        }
+        let counter = self.workload.next_id;
+        let id = match counter % 5 {
+            // A UUIDv7 of the future stays in the index for almost two windows, but has no range before version 4.
+            0 if self.chain.get_identity().is_none() => {
+                build_uuid_v7(now_ms + window_ms * 3 / 4, counter)
+            }
+            0 => build_uuid_v7(now_ms + window_ms / 16, counter),
+            1 | 2 => u128::from(counter),
+            _ => build_uuid_v7(now_ms, counter),
+        };
         TransferBody {
             debtor_member: MemberId(
                 self.random
@@ -170,6 +170,9 @@ impl Simulation {
             if self.scenario.attacks_window && self.random.random_ratio(1, 3) {
                 self.attack_window(origin);
             }
+            if self.scenario.attacks_identity {
+                self.attack_identity(origin);
+            }
             let transfer_count = self
                 .random
                 .random_range(1..=self.scenario.max_submission_transfers);
@@ -208,21 +211,16 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the transfer's key took effect, or the transfer no longer can (R7).
+    /// Returns whether the transfer's key took effect, a block refused it, or it no longer can take effect (R7).
     fn is_resolved(&self, transfer: &Transfer) -> bool {
         let tip = self.chain.get_tip();
         self.chain
             .is_applied_through(transfer.as_ref().get_key(), tip)
+            || self.chain.ids.was_refused(transfer.as_ref())
             || self.was_revoked(transfer)
-            || AbsenceClaim::from(transfer.as_ref())
-                .get_deadline_ms(
-                    self.chain
-                        .get_state(tip)
-                        .get_configuration()
-                        .get_parameters(),
-                )
-                .is_some_and(|deadline_ms| {
-                    deadline_ms < self.chain.get_start_ms(&self.keyring, tip.next())
+            || get_validity_ms(self.chain.get_state(tip).get_id_rules(), transfer.as_ref())
+                .is_some_and(|validity_ms| {
+                    *validity_ms.end() < self.chain.get_start_ms(&self.keyring, tip.next())
                 })
     }
 

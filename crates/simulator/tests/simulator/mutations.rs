@@ -70,7 +70,7 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Invariant::SigningRule,
         ),
         Mutation::SampleByVersionInForce => (
-            Detector::Schedule(reconfiguration::delay_the_last_slot_of_version_2),
+            Detector::Schedule(reconfiguration::delay_the_last_slot_with_sampled_views),
             Invariant::WellFormedMessage,
         ),
         Mutation::AcceptRetiredCheckpoint => (

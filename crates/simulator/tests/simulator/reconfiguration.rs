@@ -351,10 +351,7 @@ fn a_laggard_refuses_votes_of_an_unknown_set_although_verification_is_shared() -
 fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
     let mut scenario =
         configure_validators(Scenario::new(1, 4), |config| config.max_replayed_slots = 0);
-    (
-        scenario.parameters.deduplication_window_ms,
-        scenario.retired_behavior,
-    ) = (None, RetiredBehavior::Stop);
+    (scenario.protocol_version, scenario.retired_behavior) = (3, RetiredBehavior::Stop);
     let mut simulation = start_with_changes(
         scenario,
         4,
@@ -410,15 +407,14 @@ pub fn delay_the_last_supported_slot(scenario: Scenario) -> Verdict {
 }
 
 /// Slots with and without sampled views (C7) share the window.
-pub fn delay_the_last_slot_of_version_2(mutated: Scenario) -> Verdict {
+pub fn delay_the_last_slot_with_sampled_views(mutated: Scenario) -> Verdict {
     let mut scenario = configure_validators(Scenario::new(1, 7), |config| {
         (config.mutation, config.max_leader_timeout_ms) = (mutated.configs[0].mutation, 0)
     });
     scenario.parameters.backup_views = 0;
-    scenario.parameters.deduplication_window_ms = None;
-    let mut simulation =
-        start_with_changes(scenario, 0, &[PlannedChange::RaiseProtocolVersion; 2])?;
-    hold_last_slot_open(&mut simulation, 1)?;
+    let removal = PlannedChange::RemoveValidator(ValidatorIndex(6));
+    let mut simulation = start_with_changes(scenario, 0, &[removal])?;
+    hold_last_slot_open(&mut simulation, 0)?;
     simulation.require_full_recovery()
 }
 

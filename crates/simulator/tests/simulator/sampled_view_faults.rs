@@ -132,13 +132,13 @@ fn require_votes_of(simulation: &mut Simulation, validator: ValidatorIndex) -> V
 }
 
 #[test]
-fn a_laggard_crosses_the_switch_to_protocol_version_3() -> Verdict {
+fn a_laggard_crosses_the_switch_to_protocol_version_4() -> Verdict {
     let mut scenario = create_scenario(7).with_changes(0);
-    scenario.parameters.deduplication_window_ms = None;
+    scenario.protocol_version = 3;
     // Of the proved configurations of one set, a laggard keeps only the first and the last. So after
-    // the third change, it knows the signers of some sampled views but not their protocol version.
+    // the third change, it knows the signers of some slots but not their protocol version.
     let changes = [
-        PlannedChange::RaiseProtocolVersion,
+        PlannedChange::SetMaxBlockBytes(100_000),
         PlannedChange::RaiseProtocolVersion,
         PlannedChange::SetMaxBlockBytes(200_000),
     ];

@@ -172,19 +172,15 @@ fn full_views_decide_at_the_expected_rate_when_the_adversary_defeats_the_samples
 }
 
 #[test]
-fn the_switch_to_protocol_version_3_happens_while_every_slot_falls_back() -> Verdict {
+fn the_switch_to_protocol_version_4_happens_while_every_slot_falls_back() -> Verdict {
     let mut scenario = create_scenario(7).with_changes(0);
-    scenario.parameters.deduplication_window_ms = None;
+    scenario.protocol_version = 3;
     let mut simulation = start_network(scenario, BOOT_MS)?;
-    for protocol_version in [2, 3] {
-        let summary = simulation.get_summary();
-        assert!(summary.slots_by_sampled_view_count.is_empty());
-        simulation.plan_change(0, PlannedChange::RaiseProtocolVersion);
-        simulation.require_planned_changes()?;
-        simulation.require_progress(simulation.get_all())?;
-        let configuration = simulation.get_governance().get_latest();
-        assert_eq!(configuration.get_protocol_version(), protocol_version);
-    }
+    simulation.plan_change(0, PlannedChange::RaiseProtocolVersion);
+    simulation.require_planned_changes()?;
+    simulation.require_progress(simulation.get_all())?;
+    let configuration = simulation.get_governance().get_latest();
+    assert_eq!(configuration.get_protocol_version(), 4);
     let summary = simulation.get_summary();
     assert!(!summary.slots_by_sampled_view_count.is_empty());
     assert!(!summary.slots_by_coin_view_count.contains_key(&0));

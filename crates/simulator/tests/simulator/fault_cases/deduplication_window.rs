@@ -1,4 +1,4 @@
-//! Replays and re-signed ids on both sides of a short window, through halts, restarts and lost disks.
+//! Protocol version 3: replays and re-signed ids on both sides of a short window, through halts, restarts and lost disks.
 
 use delmora_core::Event;
 use delmora_simulator::{Crash, DiskLoss, Fault, Invariant, Misbehavior, Simulation, Verdict};
@@ -21,6 +21,7 @@ fn run_attack(run_index: u64, round_count: usize) -> Verdict<Simulation> {
     scenario.seed = scenario.seed.wrapping_add(run_index);
     scenario.parameters.deduplication_window_ms = Some(WINDOW_MS);
     scenario.parameters.window = 4;
+    scenario.protocol_version = 3;
     scenario.index_options = IndexOptions::SMALL;
     scenario.attacks_window = true;
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::WindowReplayer)];

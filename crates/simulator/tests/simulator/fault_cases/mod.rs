@@ -9,6 +9,7 @@ mod duplicates;
 mod halt;
 mod handoff;
 pub mod history_holders;
+mod identity;
 pub mod index_repair;
 mod legacy_versions;
 mod links;
