@@ -5,4 +5,6 @@
 - **Fix.** `check_unused_key` refuses `AddMember` and `SetMemberKey` with a key that the genesis, a configuration proof or a scheduled configuration gives to any member, unless that member still has it.
 - **Test.** `no_member_gets_a_revoked_key` failed without the fix.
 - **Cost.** A key change cannot be undone; the member needs a third key. Each such operation copies the proofs, which are in memory.
-- **Limit.** It is a rule of admission, since execution cannot change. A validator of 0.3.1, a faulty one, or one that lacks the proof still admits a change that a quorum has approved.
+- **Version 4.** Admission alone was not enough: a faulty validator, or one that lacks a proof, could still admit a change that a quorum had approved. From version 4 on the governance state lists the revoked keys, and execution skips such a change, also one that hands a key from one member to another. Test: `execution_gives_no_member_a_key_that_version_4_has_revoked`.
+- **Options.** An unbounded list would break the bound on a sync reply, so it keeps the last 4,096 keys (128 KiB). Seeding it at the switch from the configuration proofs would make execution depend on data outside the state, which a validator may lack. Recording keys under version 3 would change its chain hash.
+- **Limit.** For a key that was revoked before version 4, or more than 4,096 revocations ago, only admission refuses. It takes a quorum's approval of that key and a faulty or incomplete validator together.
