@@ -168,11 +168,11 @@ impl Banks {
                 load.bank_count - 1
             };
             let byte_count = load.transfer_sizes.sample_size(&mut self.random);
+            let counter = u128::from_be_bytes(self.random.random()) as u64 >> 2;
             let transfer = keyring.sign_transfer(&TransferBody {
                 debtor_member: MemberId(debtor as u32),
                 creditor_member: MemberId(creditor as u32),
-                id: build_uuid_v7(START_WALL_MS + now_ms, self.random.random::<u64>() >> 2)
-                    .to_be_bytes(),
+                id: build_uuid_v7(START_WALL_MS + now_ms, counter).to_be_bytes(),
                 expires_at_ms: START_WALL_MS + now_ms + lifetime_ms,
                 amount_minor: 1,
                 currency: "EUR".to_owned(),

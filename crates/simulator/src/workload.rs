@@ -220,7 +220,9 @@ impl Simulation {
             || self.was_revoked(transfer)
             || get_validity_ms(self.chain.get_state(tip).get_id_rules(), transfer.as_ref())
                 .is_some_and(|validity_ms| {
-                    *validity_ms.end() < self.chain.get_start_ms(&self.keyring, tip.next())
+                    // A post-dated UUIDv7 from before the switch may have no valid timestamp in version 4.
+                    validity_ms.is_empty()
+                        || *validity_ms.end() < self.chain.get_start_ms(&self.keyring, tip.next())
                 })
     }
 

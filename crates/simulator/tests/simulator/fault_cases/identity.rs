@@ -91,6 +91,7 @@ fn no_id_is_used_twice_across_the_switch() -> Verdict {
 #[test]
 fn removing_any_rule_of_version_4_violates_the_model() {
     use WindowMutation::*;
+    assert_eq!(run_attack(0).err(), None);
     let mutations = [
         IgnoreIdRange,
         ForgetPermanentId,
