@@ -36,6 +36,7 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/slots/{slot}/proof", ANY_ROLE),
     ("GET /v1/checkpoints/{slot}", ANY_ROLE),
     ("GET /v1/slots?timestamp_ms=0", ANY_ROLE),
+    ("GET /v1/identity-usage?member=0", "mMao*"),
     ("GET /v1/status", ANY_ROLE),
     ("GET /v1/genesis", ANY_ROLE),
     ("GET /v1/configuration", ANY_ROLE),

@@ -33,7 +33,7 @@ pub fn sign_suspension(fixture: &Fixture) -> RecordRequest {
     .unwrap()
 }
 
-fn approve_change(fixture: &Fixture, change: Change, signer_count: usize) -> RecordRequest {
+pub fn approve_change(fixture: &Fixture, change: Change, signer_count: usize) -> RecordRequest {
     let message = change.build_approval_message(&fixture.network.genesis.get_network_id());
     RecordRequest::Change {
         change,
@@ -58,7 +58,7 @@ async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
         ),
         (
             build_first(vec![Operation::SetProtocolVersion {
-                protocol_version: 4,
+                protocol_version: 5,
                 deduplication_window_ms: None,
             }]),
             422,
@@ -161,12 +161,12 @@ async fn assert_all_reports_are_required(validator_count: u16) {
     fixture.api.set_ready();
     let change = Change {
         operations: vec![Operation::SetProtocolVersion {
-            protocol_version: 3,
+            protocol_version: 4,
             deduplication_window_ms: None,
         }],
         ..build_change(1)
     };
-    // The second refusal is that of execution, since version 3 is already in force.
+    // The second refusal is that of execution, since version 4 is already in force.
     for (last_upgraded, is_report_missing) in
         [(validator_count - 2, true), (validator_count - 1, false)]
     {
@@ -174,9 +174,9 @@ async fn assert_all_reports_are_required(validator_count: u16) {
             validator: ValidatorIndex(index),
             finalized_slot: None,
             connected: true,
-            supported_protocol_version: Some(3),
+            supported_protocol_version: Some(if index <= last_upgraded { 4 } else { 3 }),
         };
-        fixture.backend.ledger.lock().peers = (1..=last_upgraded).map(build_peer).collect();
+        fixture.backend.ledger.lock().peers = (1..validator_count).map(build_peer).collect();
         let request = fixture
             .build_post("/v1/configuration/dry-run")
             .json(&change);

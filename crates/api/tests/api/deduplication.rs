@@ -1,4 +1,4 @@
-//! Answers at the edges of the deduplication window (R7).
+//! Answers at the edges of the deduplication window in protocol version 3 (R7).
 
 use std::sync::Arc;
 
@@ -33,13 +33,13 @@ fn sign_undated(fixture: &Fixture, id: u128) -> Transfer {
     })
 }
 
-fn build_uuid_v7(time_ms: u64, counter: u8) -> u128 {
+pub fn build_uuid_v7(time_ms: u64, counter: u8) -> u128 {
     let builder = uuid::Builder::from_unix_timestamp_millis(time_ms, &[counter; 10]);
     builder.into_uuid().as_u128()
 }
 
 /// Finalizes a block that is stamped `delay_ms` after its slot's start.
-fn finalize_next(fixture: &Fixture, transfers: &[&Transfer], delay_ms: u64) -> Vec<Outcome> {
+pub fn finalize_next(fixture: &Fixture, transfers: &[&Transfer], delay_ms: u64) -> Vec<Outcome> {
     let tip = fixture.backend.executor.lock().state.clone();
     let offset_ms = tip.get_next_start_ms() - get_start_ms(tip.get_link().slot.0 + 1);
     let transfers = Vec::from_iter(transfers.iter().copied().cloned());
@@ -49,7 +49,7 @@ fn finalize_next(fixture: &Fixture, transfers: &[&Transfer], delay_ms: u64) -> V
         .clone()
 }
 
-fn advance_time(fixture: &Fixture, duration_ms: u64) {
+pub fn advance_time(fixture: &Fixture, duration_ms: u64) {
     finalize_next(fixture, &[], duration_ms);
     for _ in 1..WINDOW {
         finalize_next(fixture, &[], 0);
@@ -92,7 +92,7 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
     );
 }
 
-async fn look_up_with_expiry(fixture: &Fixture, transfer: &Transfer) -> TransferResult {
+pub async fn look_up_with_expiry(fixture: &Fixture, transfer: &Transfer) -> TransferResult {
     let (path, expires_at_ms) = (
         build_lookup_path(transfer),
         transfer.as_ref().get_expires_at_ms(),
@@ -105,7 +105,7 @@ async fn look_up_with_expiry(fixture: &Fixture, transfer: &Transfer) -> Transfer
 
 #[tokio::test]
 async fn a_missing_or_distant_deadline_is_rejected_unless_the_id_took_effect() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let undated = sign_undated(&fixture, 1);
     let distant = sign_payment(&fixture, 1, 100, get_unix_time_ms() + 2 * WINDOW_MS);
     for (transfer, advice) in [
@@ -124,7 +124,7 @@ async fn a_missing_or_distant_deadline_is_rejected_unless_the_id_took_effect() {
 
 #[tokio::test]
 async fn a_transfer_that_a_block_skips_as_early_stays_pending() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let transfer = sign_payment(&fixture, 1, 100, WINDOW_MS + 1);
     assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
     assert_eq!(
@@ -139,7 +139,7 @@ async fn a_transfer_that_a_block_skips_as_early_stays_pending() {
 
 #[tokio::test]
 async fn a_wall_clock_that_runs_ahead_admits_no_early_transfer() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let transfer = fixture.sign_body(&TransferBody {
         expires_at_ms: get_unix_time_ms() + WINDOW_MS,
         ..build_body(0, 1)
@@ -153,7 +153,7 @@ async fn a_wall_clock_that_runs_ahead_admits_no_early_transfer() {
 #[tokio::test]
 async fn a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipped_it() {
     for (amount_minor, expected) in [(100, Finalized), (200, Conflict)] {
-        let fixture = Fixture::start().await;
+        let fixture = Fixture::start_version_3().await;
         let later = sign_payment(&fixture, 1, amount_minor, WINDOW_MS * 3 / 2);
         assert_eq!(submit_verified(&fixture, &later).await.status, Pending);
         finalize_next(&fixture, &[&sign_payment(&fixture, 1, 100, 0)], 0);
@@ -191,7 +191,7 @@ async fn a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipp
 
 #[tokio::test]
 async fn an_old_applied_transfer_is_finalized_or_indeterminate() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let random = sign_payment(&fixture, 1, 100, 0);
     let ordered = sign_undated(&fixture, build_uuid_v7(GENESIS_TIME_MS, 1));
     finalize_next(&fixture, &[&random, &ordered], 0);
@@ -236,7 +236,7 @@ async fn an_old_applied_transfer_is_finalized_or_indeterminate() {
 
 #[tokio::test]
 async fn a_repeat_gets_its_own_slot_after_its_payment_took_effect_again() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let first = sign_payment(&fixture, 1, 100, WINDOW_MS);
     assert_eq!(finalize_next(&fixture, &[&first], 0), [Outcome::Applied]);
     advance_time(&fixture, 2 * WINDOW_MS);
@@ -254,7 +254,7 @@ async fn a_repeat_gets_its_own_slot_after_its_payment_took_effect_again() {
 #[tokio::test]
 async fn a_lookup_without_the_history_names_no_other_use() {
     for looked_up_index in [0, 1] {
-        let fixture = Fixture::start().await;
+        let fixture = Fixture::start_version_3().await;
         let transfers =
             [0, 2 * WINDOW_MS].map(|lifetime_ms| sign_payment(&fixture, 1, 100, lifetime_ms));
         finalize_next(&fixture, &[&transfers[0]], 0);
@@ -277,7 +277,7 @@ async fn a_lookup_without_the_history_names_no_other_use() {
 async fn a_live_entry_from_before_the_deadline_needs_no_history() {
     // A post-dated UUIDv7 and a skipped renewal both retain an entry beyond the deadline plus a window.
     for id in [build_uuid_v7(GENESIS_TIME_MS + WINDOW_MS / 2, 1), 1] {
-        let fixture = Fixture::start().await;
+        let fixture = Fixture::start_version_3().await;
         let transfer = sign_payment(&fixture, id, 100, 0);
         finalize_next(&fixture, &[&transfer], 0);
         advance_time(&fixture, WINDOW_MS / 4);
@@ -300,7 +300,7 @@ async fn a_live_entry_from_before_the_deadline_needs_no_history() {
 
 #[tokio::test]
 async fn an_expired_body_stays_expired_beside_a_pending_and_a_paid_renewal() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     advance_time(&fixture, WINDOW_MS / 2);
     let [expired, renewal] =
         [0, WINDOW_MS].map(|lifetime_ms| sign_payment(&fixture, 1, 100, lifetime_ms));
@@ -325,7 +325,7 @@ async fn an_expired_body_stays_expired_beside_a_pending_and_a_paid_renewal() {
 
 #[tokio::test]
 async fn a_paid_transfer_with_a_post_dated_uuid_v7_is_never_unknown() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let transfer = sign_payment(
         &fixture,
         build_uuid_v7(GENESIS_TIME_MS + 4 * WINDOW_MS, 1),
@@ -343,7 +343,7 @@ async fn a_paid_transfer_with_a_post_dated_uuid_v7_is_never_unknown() {
 
 #[tokio::test]
 async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     advance_time(&fixture, 2 * WINDOW_MS);
     let (old, recent) = (
         sign_payment(&fixture, 1, 100, 0),
@@ -364,7 +364,7 @@ async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
 
 #[tokio::test]
 async fn a_submitted_repeat_waits_for_a_slow_history_until_its_timeout() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let transfers = [sign_payment(&fixture, 1, 100, 0)];
     finalize_next(&fixture, &[&transfers[0]], 0);
     advance_time(&fixture, 3 * WINDOW_MS);
@@ -382,7 +382,7 @@ async fn a_submitted_repeat_waits_for_a_slow_history_until_its_timeout() {
 
 #[tokio::test]
 async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let transfers = [sign_payment(&fixture, 1, 100, 0)];
     let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
     fixture.wait_for_submitted(1).await;
@@ -414,7 +414,7 @@ async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
 #[tokio::test]
 async fn a_held_transfer_that_the_index_has_gained_is_finalized_on_resubmission() {
     for is_restored in [false, true] {
-        let fixture = Fixture::start().await;
+        let fixture = Fixture::start_version_3().await;
         let transfers = fixture.sign_transfers(0, 0..2);
         if is_restored {
             fixture.finalize_block(&transfers[..1]);
@@ -445,7 +445,7 @@ async fn a_held_transfer_that_the_index_has_gained_is_finalized_on_resubmission(
 
 #[tokio::test]
 async fn expired_needs_attestations_only_if_receipts_are_requested() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     advance_time(&fixture, WINDOW_MS);
     let transfer = sign_payment(&fixture, 1, 100, 0);
     let result = look_up_with_expiry(&fixture, &transfer).await;
@@ -464,7 +464,7 @@ async fn expired_needs_attestations_only_if_receipts_are_requested() {
 
 #[tokio::test]
 async fn transfers_that_expire_together_share_attestations() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     let transfers = Vec::from_iter((0..200).map(|id| sign_payment(&fixture, id, 100, 0)));
     let submit = |transfer| fixture.start_submit(transfer, LONG_TIMEOUT_MS);
     let requests = Vec::from_iter(transfers.chunks(1).map(submit));
@@ -483,7 +483,7 @@ async fn transfers_that_expire_together_share_attestations() {
 
 #[tokio::test]
 async fn open_attestation_requests_for_history_delay_none_for_the_live_index() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     advance_time(&fixture, WINDOW_MS);
     let ids = 1..=4 * AbsenceClaim::MAX_COUNT as u128;
     let old = Vec::from_iter(ids.map(|id| sign_payment(&fixture, id, 100, 0)));
@@ -500,7 +500,7 @@ async fn open_attestation_requests_for_history_delay_none_for_the_live_index() {
 
 #[tokio::test]
 async fn full_attestation_requests_of_one_client_are_open_concurrently() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_version_3().await;
     advance_time(&fixture, WINDOW_MS);
     let ids = 0..6 * AbsenceClaim::MAX_COUNT as u128;
     let transfers = Vec::from_iter(ids.map(|id| sign_payment(&fixture, id, 100, 0)));
@@ -552,7 +552,7 @@ async fn a_chain_of_version_1_is_read_only_and_its_receipts_are_attested() {
 async fn no_replay_contradicts_an_answer() {
     let mut statuses = std::collections::HashSet::new();
     for seed in 0..20 {
-        let (fixture, mut random) = (Fixture::start().await, StdRng::seed_from_u64(seed));
+        let (fixture, mut random) = (Fixture::start_version_3().await, StdRng::seed_from_u64(seed));
         let sign_random = |index: u128| {
             let lifetime_ms = random.random_range(0..16) * WINDOW_MS / 4;
             sign_payment(&fixture, index % 3, random.random_range(1..3), lifetime_ms)

@@ -48,6 +48,14 @@ impl Fixture {
         Self::start_with_limits(Limits::default()).await
     }
 
+    pub async fn start_version_3() -> Arc<Self> {
+        let network = Arc::into_inner(MemoryBackend::default().network).unwrap();
+        let backend = MemoryBackend::from_network(network.with_protocol_version(3).unwrap());
+        let fixture = Self::start_unready(backend.into(), Limits::default(), None).await;
+        fixture.api.set_ready();
+        fixture
+    }
+
     pub async fn start_with_limits(limits: Limits) -> Arc<Self> {
         let fixture = Self::start_unready(Arc::default(), limits, None).await;
         fixture.api.set_ready();
@@ -194,7 +202,7 @@ impl Fixture {
     /// Releases the quota of the held transfers that `block` decides, as the core does.
     pub fn release_decided(&self, block: &FinalizedBlock) {
         let decided: HashSet<_> = (block.iter_outcomes())
-            .filter(|(_, outcome)| *outcome == Outcome::Applied || outcome.is_repeat())
+            .filter(|(_, outcome)| !matches!(outcome, Outcome::Early | Outcome::Expired))
             .map(|(transfer, _)| transfer.get_body())
             .collect();
         let is_decided = |held: &mut Transfer| decided.contains(held.as_ref().get_body());

@@ -226,7 +226,7 @@ fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
 
 /// Validator 4 holds the old set's votes before it finalizes their slot.
 #[test]
-fn a_laggard_publishes_no_checkpoint_of_an_ended_quorum_in_a_short_halt() -> Verdict {
+fn a_laggard_publishes_the_checkpoint_of_an_ended_quorum_in_a_halt() -> Verdict {
     let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL])?;
     simulation.run_until("the key is generated", 60_000, |simulation| {
         simulation.get_governance().get_latest().get_number() == 1
@@ -245,13 +245,11 @@ fn a_laggard_publishes_no_checkpoint_of_an_ended_quorum_in_a_short_halt() -> Ver
     })?;
     simulation.run_for(2_000)?;
     simulation.end_fault(drop)?;
-    for (duration_ms, expected) in [(2_500, false), (2_000, true)] {
-        simulation.run_for(duration_ms)?;
-        let finalized = simulation.get_lowest_finalized(laggard.into());
-        let checkpoint = simulation.get_checkpoint(laggard).unwrap();
-        assert_eq!(finalized.next(), first_slot);
-        assert_eq!(checkpoint.signatures.len() >= 3, expected);
-    }
+    simulation.run_for(2_500)?;
+    let finalized = simulation.get_lowest_finalized(laggard.into());
+    let checkpoint = simulation.get_checkpoint(laggard).unwrap();
+    assert_eq!((finalized.next(), checkpoint.slot), (first_slot, finalized));
+    assert!(checkpoint.signatures.len() >= 3);
     Ok(())
 }
 
