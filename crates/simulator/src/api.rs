@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use delmora_api::{Limits, Quota};
 use delmora_client::failover::{RequestId, Response, TransferResponse};
+use delmora_execution::decide_transfer;
 use delmora_types::api::SealSchedule;
-use delmora_types::{MemberId, Slot, Transfer, TransferKey};
-use rustc_hash::FxHashMap;
+use delmora_types::{AbsenceClaim, ChainState, MemberId, Outcome, Slot, Transfer, TransferKey};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::chain::Chain;
 use crate::scenario::START_WALL_MS;
@@ -30,7 +31,7 @@ pub(crate) enum ApiRequest {
 /// What an open request waits for.
 pub(crate) enum Condition {
     Results {
-        /// With their deadlines.
+        /// Each with its `expires_at_ms`.
         keys: Vec<(TransferKey, u64)>,
         answers: Vec<TransferResponse>,
         admitted_at_ms: u64,
@@ -53,6 +54,11 @@ pub(crate) struct OpenRequest {
     pub deadline_ms: u64,
 }
 
+/// Returns whether no block after `state` applies the attempt.
+fn has_ended(state: &ChainState, key: TransferKey, expires_at_ms: u64) -> bool {
+    state.find_end_ms(&AbsenceClaim { key, expires_at_ms }) < Some(state.get_next_start_ms())
+}
+
 pub(crate) struct Api {
     /// The highest slot with receipts.
     pub published: Slot,
@@ -63,8 +69,6 @@ pub(crate) struct Api {
     open_requests: Vec<OpenRequest>,
     /// No open request ends before this time, unless a slot is published.
     next_deadline_ms: u64,
-    /// The start of the slot after `published`. No later block applies an earlier deadline.
-    next_start_ms: u64,
     /// The debtor, size and deadline of each pending transfer.
     pending: FxHashMap<TransferKey, (MemberId, usize, u64)>,
     /// The production quota, on a clock that is the virtual one plus `epoch`.
@@ -80,7 +84,6 @@ impl Api {
             unread_requests: Vec::new(),
             open_requests: Vec::new(),
             next_deadline_ms: 0,
-            next_start_ms: 0,
             pending: FxHashMap::default(),
             quota: Quota::new(&Limits::default(), member_count),
             epoch: Instant::now(),
@@ -105,14 +108,18 @@ impl Api {
         transfers: &mut Vec<Transfer>,
         now_ms: u64,
     ) -> Vec<TransferResponse> {
-        let mut answers = Vec::new();
+        let (mut answers, state) = (Vec::new(), chain.get_state(self.published));
         transfers.retain(|transfer| {
             let key = transfer.as_ref().get_key();
             let is_pending = self.pending.contains_key(&key);
             let expires_at_ms = transfer.as_ref().get_expires_at_ms();
             let answer = match chain.find_applied_slot(key, self.published) {
                 Some(slot) => TransferResponse::Finalized(slot),
-                None if expires_at_ms < self.next_start_ms => TransferResponse::Refused,
+                None if has_ended(state, key, expires_at_ms) => TransferResponse::Refused,
+                None if matches!(
+                    decide_transfer(state, transfer.as_ref(), START_WALL_MS + now_ms, None),
+                    Outcome::Early | Outcome::OverQuota | Outcome::Unmigrated
+                ) => TransferResponse::Declined,
                 None if is_pending || self.has_capacity(transfer, now_ms) => {
                     TransferResponse::Pending
                 }
@@ -161,25 +168,33 @@ impl Api {
             .fold(executed.saturating_sub(window), Slot::max)
     }
 
-    pub fn publish_through(&mut self, chain: &Chain, slot: Slot, next_start_ms: u64, now_ms: u64) {
+    pub fn publish_through(&mut self, chain: &Chain, slot: Slot, now_ms: u64) {
         self.quota
             .record_block(self.epoch + Duration::from_millis(now_ms));
-        (self.published, self.next_start_ms, self.next_deadline_ms) = (slot, next_start_ms, 0);
+        let blocks = (self.published.next().0..=slot.0).filter_map(|slot| chain.get_block(Slot(slot)));
+        let refused: FxHashSet<_> = (blocks.flat_map(|finalized| finalized.iter_outcomes()))
+            .filter(|(_, outcome)| matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated))
+            .map(|(transfer, _)| transfer.get_key())
+            .collect();
+        let state = chain.get_state(slot);
+        (self.published, self.next_deadline_ms) = (slot, 0);
         self.pending
             .retain(|key, (member, byte_count, expires_at_ms)| {
                 let is_applied = chain.is_applied_through(*key, slot);
                 if is_applied {
                     self.quota.record_finalized(*member, *byte_count);
                 }
-                !is_applied && *expires_at_ms >= next_start_ms
+                !is_applied && !refused.contains(key) && !has_ended(state, *key, *expires_at_ms)
             });
         for request in &mut self.open_requests {
             if let Condition::Results { keys, answers, .. } = &mut request.condition {
                 for ((key, expires_at_ms), answer) in keys.iter().zip(answers) {
                     if let Some(applied_slot) = chain.find_applied_slot(*key, slot) {
                         *answer = TransferResponse::Finalized(applied_slot);
-                    } else if *expires_at_ms < next_start_ms {
+                    } else if has_ended(state, *key, *expires_at_ms) {
                         *answer = TransferResponse::Refused;
+                    } else if refused.contains(key) {
+                        *answer = TransferResponse::Declined;
                     }
                 }
             }

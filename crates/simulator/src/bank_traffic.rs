@@ -257,8 +257,7 @@ impl Simulation {
         let proved =
             self.banks.apis[node].take_proved_slot(executed, self.scenario.parameters.window);
         if proved > self.banks.apis[node].published {
-            let next_start_ms = self.chain.get_start_ms(&self.keyring, proved.next());
-            self.banks.apis[node].publish_through(&self.chain, proved, next_start_ms, now_ms);
+            self.banks.apis[node].publish_through(&self.chain, proved, now_ms);
             self.banks.publications[node].push((now_ms, proved));
         }
         for (caller, request) in mem::take(&mut self.banks.apis[node].unread_requests) {

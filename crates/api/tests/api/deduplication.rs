@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_api::Limits;
 use delmora_types::api::TransferStatus::*;
-use delmora_types::api::{LookupRequest, TransferResult, Verdict};
+use delmora_types::api::{IdUse, LookupRequest, TransferResult, Verdict};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{AbsenceClaim, Assertion, Outcome, Slot, Transfer, TransferBody, View};
 use futures_util::future::join_all;
@@ -78,7 +78,11 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
     );
     let expected = match result.status {
         Finalized if has_other_expiry && is_late_skip => Some(Verdict::Skipped),
-        Finalized if has_other_expiry => Some(Verdict::Duplicate),
+        Finalized if has_other_expiry => {
+            let (applied, receipt) = (result.transfer.as_ref().unwrap(), result.receipt.as_ref().unwrap());
+            let id_use = IdUse::new(applied.as_ref(), receipt.header.timestamp_ms, Some(transfer.as_ref()));
+            Some(id_use.classify_payment(transfer.as_ref().into(), None, fixture.network.genesis.get_parameters()))
+        }
         Finalized => Some(Verdict::Finalized),
         Conflict => Some(Verdict::Conflict),
         Expired => Some(Verdict::Expired { is_final: false }),

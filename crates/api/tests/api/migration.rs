@@ -70,6 +70,8 @@ async fn transfers_that_are_pending_across_the_switch_get_an_answer() {
     switch_version(&fixture);
     finalize_next(&fixture, &[&attempts[0], &attempts[1]], 0);
     assert_eq!(get_statuses(&waiting.await.unwrap()), [Unmigrated, Finalized, Overloaded, Overloaded]);
+    // A block of version 3 can be stamped as late as the start of the slot a window after it.
+    advance_time(&fixture, 0);
     let results = fixture.submit_now(&attempts).await;
     assert_eq!(get_statuses(&results), [Unmigrated, Finalized, Expired, Rejected]);
     assert!(results[0].reason.as_ref().unwrap().contains("delmora transfer migrate"));

@@ -8,6 +8,7 @@ mod leader_attacks;
 mod mutations;
 mod pending;
 mod reconfiguration;
+mod refusals;
 mod regressions;
 mod sampled_view_faults;
 mod sampled_views;
