@@ -119,7 +119,10 @@ impl Api {
                 None if matches!(
                     decide_transfer(state, transfer.as_ref(), START_WALL_MS + now_ms, None),
                     Outcome::Early | Outcome::OverQuota | Outcome::Unmigrated
-                ) => TransferResponse::Declined,
+                ) =>
+                {
+                    TransferResponse::Declined
+                }
                 None if is_pending || self.has_capacity(transfer, now_ms) => {
                     TransferResponse::Pending
                 }
@@ -171,7 +174,8 @@ impl Api {
     pub fn publish_through(&mut self, chain: &Chain, slot: Slot, now_ms: u64) {
         self.quota
             .record_block(self.epoch + Duration::from_millis(now_ms));
-        let blocks = (self.published.next().0..=slot.0).filter_map(|slot| chain.get_block(Slot(slot)));
+        let blocks =
+            (self.published.next().0..=slot.0).filter_map(|slot| chain.get_block(Slot(slot)));
         let refused: FxHashSet<_> = (blocks.flat_map(|finalized| finalized.iter_outcomes()))
             .filter(|(_, outcome)| matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated))
             .map(|(transfer, _)| transfer.get_key())

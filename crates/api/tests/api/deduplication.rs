@@ -79,9 +79,20 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
     let expected = match result.status {
         Finalized if has_other_expiry && is_late_skip => Some(Verdict::Skipped),
         Finalized if has_other_expiry => {
-            let (applied, receipt) = (result.transfer.as_ref().unwrap(), result.receipt.as_ref().unwrap());
-            let id_use = IdUse::new(applied.as_ref(), receipt.header.timestamp_ms, Some(transfer.as_ref()));
-            Some(id_use.classify_payment(transfer.as_ref().into(), None, fixture.network.genesis.get_parameters()))
+            let (applied, receipt) = (
+                result.transfer.as_ref().unwrap(),
+                result.receipt.as_ref().unwrap(),
+            );
+            let id_use = IdUse::new(
+                applied.as_ref(),
+                receipt.header.timestamp_ms,
+                Some(transfer.as_ref()),
+            );
+            Some(id_use.classify_payment(
+                transfer.as_ref().into(),
+                None,
+                fixture.network.genesis.get_parameters(),
+            ))
         }
         Finalized => Some(Verdict::Finalized),
         Conflict => Some(Verdict::Conflict),
@@ -317,11 +328,9 @@ async fn an_expired_body_stays_expired_beside_a_pending_and_a_paid_renewal() {
     assert_eq!(submit_verified(&fixture, &expired).await.status, Expired);
     let result = look_up_with_expiry(&fixture, &expired).await;
     assert_eq!(result.transfer.as_ref(), Some(&renewal));
-    let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
-    assert_eq!(
-        result.verify(expired.as_ref(), &verifier),
-        Ok(Some(Verdict::Expired { is_final: false }))
-    );
+    let (absence, genesis) = (result.absence.unwrap(), &fixture.network.genesis);
+    let verified = absence.verify(&expired.as_ref().into(), genesis, &fixture.verifier.inner);
+    assert_eq!(verified, Ok(()));
     fixture.backend.ledger.lock().are_peers_silent = true;
     let result = look_up_with_expiry(&fixture, &expired).await;
     assert_eq!((result.transfer, result.absence), (Some(renewal), None));
@@ -556,7 +565,10 @@ async fn a_chain_of_version_1_is_read_only_and_its_receipts_are_attested() {
 async fn no_replay_contradicts_an_answer() {
     let mut statuses = std::collections::HashSet::new();
     for seed in 0..20 {
-        let (fixture, mut random) = (Fixture::start_version_3().await, StdRng::seed_from_u64(seed));
+        let (fixture, mut random) = (
+            Fixture::start_version_3().await,
+            StdRng::seed_from_u64(seed),
+        );
         let sign_random = |index: u128| {
             let lifetime_ms = random.random_range(0..16) * WINDOW_MS / 4;
             sign_payment(&fixture, index % 3, random.random_range(1..3), lifetime_ms)

@@ -7,7 +7,10 @@ use delmora_types::api::TransferStatus::{self, *};
 use delmora_types::api::{BlockSummary, SubmitResponse, TransferResult};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{Change, GovernanceRecord, Operation};
-use delmora_types::{AbsenceClaim, Hash, Marker, MemberId, Outcome, Transfer, TransferBody, TransferKey, View, derive_batch_marker_id};
+use delmora_types::{
+    AbsenceClaim, Hash, Marker, MemberId, Outcome, Transfer, TransferBody, TransferKey, View,
+    derive_batch_marker_id,
+};
 
 use crate::configuration::{approve_change, build_change};
 use crate::deduplication::{advance_time, build_uuid_v7, finalize_next, look_up_with_expiry};
@@ -59,12 +62,20 @@ pub fn set_quota(fixture: &Fixture, number: u64, quota: u64) {
 }
 
 pub async fn submit_one(fixture: &Arc<Fixture>, transfer: &Transfer) -> TransferResult {
-    fixture.submit_now(std::slice::from_ref(transfer)).await.remove(0)
+    fixture
+        .submit_now(std::slice::from_ref(transfer))
+        .await
+        .remove(0)
 }
 
 /// Requires `status` with the receipt of `used`, and no other proof.
 #[track_caller]
-pub fn assert_used(fixture: &Fixture, result: &TransferResult, status: TransferStatus, used: &Transfer) {
+pub fn assert_used(
+    fixture: &Fixture,
+    result: &TransferResult,
+    status: TransferStatus,
+    used: &Transfer,
+) {
     assert_eq!(result.status, status, "{result:?}");
     fixture.assert_receipt(result, used);
     assert!(result.transfer.iter().all(|transfer| transfer == used));
@@ -73,42 +84,81 @@ pub fn assert_used(fixture: &Fixture, result: &TransferResult, status: TransferS
 
 /// Requires a valid absence of the whole id or of `attempt`, which validators would attest.
 #[track_caller]
-pub fn assert_absent(fixture: &Fixture, result: &TransferResult, attempt: &Transfer, is_whole_id: bool) {
-    assert_eq!((result.status, result.is_whole_id), (Expired, is_whole_id), "{result:?}");
+pub fn assert_absent(
+    fixture: &Fixture,
+    result: &TransferResult,
+    attempt: &Transfer,
+    is_whole_id: bool,
+) {
+    assert_eq!(
+        (result.status, result.is_whole_id),
+        (Expired, is_whole_id),
+        "{result:?}"
+    );
     let mut claim = AbsenceClaim::from(attempt.as_ref());
     if is_whole_id {
         claim.expires_at_ms = AbsenceClaim::WHOLE_ID;
     }
     let absence = result.absence.as_ref().unwrap();
-    assert_eq!(absence.verify(&claim, &fixture.network.genesis, &fixture.verifier.inner), Ok(()));
-    assert!(fixture.backend.get_chain_state().find_history_query(&claim).is_some());
+    assert_eq!(
+        absence.verify(&claim, &fixture.network.genesis, &fixture.verifier.inner),
+        Ok(())
+    );
+    assert!(
+        fixture
+            .backend
+            .get_chain_state()
+            .find_history_query(&claim)
+            .is_some()
+    );
 }
 
 #[tokio::test]
 async fn the_first_use_decides_every_attempt_at_any_age_without_a_block_or_the_history() {
     let fixture = Fixture::start().await;
-    let (paid, earlier) = (sign_attempt(&fixture, 1, 9000), sign_attempt(&fixture, 1, 1000));
+    let (paid, earlier) = (
+        sign_attempt(&fixture, 1, 9000),
+        sign_attempt(&fixture, 1, 1000),
+    );
     finalize_next(&fixture, &[&paid], 0);
     advance_time(&fixture, 100 * WINDOW_MS);
     fixture.backend.ledger.lock().is_history_missing = true;
-    let (later, too_early) = (sign_attempt(&fixture, 1, WINDOW_MS), sign_attempt(&fixture, 1, 3 * WINDOW_MS));
+    let (later, too_early) = (
+        sign_attempt(&fixture, 1, WINDOW_MS),
+        sign_attempt(&fixture, 1, 3 * WINDOW_MS),
+    );
     for attempt in [&paid, &earlier, &later, &too_early] {
         let result = submit_one(&fixture, attempt).await;
         assert_used(&fixture, &result, Finalized, &paid);
         assert_eq!(result.transfer.is_none(), *attempt == paid);
-        assert_used(&fixture, &look_up_with_expiry(&fixture, attempt).await, Finalized, &paid);
+        assert_used(
+            &fixture,
+            &look_up_with_expiry(&fixture, attempt).await,
+            Finalized,
+            &paid,
+        );
     }
     let edited = fixture.sign_body(&TransferBody {
         amount_minor: 7,
         ..later.as_ref().to_body()
     });
     for other in [edited, sign_marker(&fixture, 1, Marker::Cancel)] {
-        assert_used(&fixture, &submit_one(&fixture, &other).await, Conflict, &paid);
+        assert_used(
+            &fixture,
+            &submit_one(&fixture, &other).await,
+            Conflict,
+            &paid,
+        );
     }
     let unused = sign_attempt(&fixture, 2, 0);
     assert_eq!(fixture.look_up_transfer(&unused).await.status, Unknown);
     finalize_next(&fixture, &[], 0);
-    assert_absent(&fixture, &submit_one(&fixture, &unused).await, &unused, false);
+    assert_absent(
+        &fixture,
+        &submit_one(&fixture, &unused).await,
+        &unused,
+        false,
+    );
     assert_eq!(fixture.get_submitted(), []);
     assert_eq!(fixture.backend.ledger.lock().history_query_count, 0);
 }
@@ -132,14 +182,19 @@ async fn a_cancel_is_admitted_beside_the_most_attempts_and_ends_them_all() {
     }
     assert_eq!(results[0].transfer, Some(cancel));
     let body = encode_submission(&attempts[4..]);
-    let response = fixture.post_binary("/v1/transfers?receipts=false", body).await;
+    let response = fixture
+        .post_binary("/v1/transfers?receipts=false", body)
+        .await;
     assert_eq!(get_statuses(&decode_results(response).await), [Cancelled]);
 }
 
 #[tokio::test]
 async fn a_pending_cancel_loses_to_its_payment() {
     let fixture = Fixture::start().await;
-    let bodies = [sign_attempt(&fixture, 1, 9000), sign_marker(&fixture, 1, Marker::Cancel)];
+    let bodies = [
+        sign_attempt(&fixture, 1, 9000),
+        sign_marker(&fixture, 1, Marker::Cancel),
+    ];
     let waiting = fixture.start_submit(&bodies, LONG_TIMEOUT_MS);
     fixture.wait_for_submitted(2).await;
     finalize_next(&fixture, &[&bodies[0]], 0);
@@ -155,16 +210,29 @@ async fn a_marker_has_a_receipt_in_json_and_is_in_no_count() {
         row_count: 3,
         digest: Hash([1; 32]),
     };
-    let marker = sign_marker(&fixture, u128::from_be_bytes(derive_batch_marker_id("payroll", 1)), batch);
-    let request = (fixture.build_post("/v1/transfers")).json(&serde_json::json!({ "transfers": [marker] }));
+    let marker = sign_marker(
+        &fixture,
+        u128::from_be_bytes(derive_batch_marker_id("payroll", 1)),
+        batch,
+    );
+    let request =
+        (fixture.build_post("/v1/transfers")).json(&serde_json::json!({ "transfers": [marker] }));
     let waiting = tokio::spawn(request.send());
     fixture.wait_for_submitted(1).await;
     assert_eq!(finalize_next(&fixture, &[&marker], 0), [Outcome::Marked]);
     let response: SubmitResponse = waiting.await.unwrap().unwrap().json().await.unwrap();
     assert_used(&fixture, &response.results[0], Finalized, &marker);
-    assert_used(&fixture, &fixture.look_up_transfer(&marker).await, Finalized, &marker);
+    assert_used(
+        &fixture,
+        &fixture.look_up_transfer(&marker).await,
+        Finalized,
+        &marker,
+    );
     let response = fixture.get_path("/v1/block-summaries?from=1&to=1").await;
-    assert_eq!(response.json::<BlockSummary>().await.unwrap().applied_count, 0);
+    assert_eq!(
+        response.json::<BlockSummary>().await.unwrap().applied_count,
+        0
+    );
 }
 
 #[tokio::test]
@@ -172,13 +240,20 @@ async fn an_attempt_of_a_dated_id_ends_with_its_range() {
     let fixture = Fixture::start().await;
     advance_time(&fixture, 2 * WINDOW_MS);
     let now_ms = synchronize_clock(&fixture);
-    let future = sign_attempt(&fixture, build_uuid_v7(now_ms + WINDOW_MS / 4, 1), WINDOW_MS);
+    let future = sign_attempt(
+        &fixture,
+        build_uuid_v7(now_ms + WINDOW_MS / 4, 1),
+        WINDOW_MS,
+    );
     let result = submit_one(&fixture, &future).await;
     assert_eq!(result.status, Rejected);
     assert!(result.reason.unwrap().contains("the time in this UUIDv7"));
 
     let [unpaid_id, paid_id] = [2, 3].map(|counter| build_uuid_v7(now_ms - WINDOW_MS / 2, counter));
-    let (short, paid) = (sign_attempt(&fixture, unpaid_id, 0), sign_attempt(&fixture, paid_id, 0));
+    let (short, paid) = (
+        sign_attempt(&fixture, unpaid_id, 0),
+        sign_attempt(&fixture, paid_id, 0),
+    );
     finalize_next(&fixture, &[&paid], 0);
     assert_absent(&fixture, &submit_one(&fixture, &short).await, &short, false);
     let long = sign_attempt(&fixture, unpaid_id, WINDOW_MS);
@@ -194,8 +269,18 @@ async fn an_attempt_of_a_dated_id_ends_with_its_range() {
         assert_absent(&fixture, &fixture.look_up_transfer(body).await, body, true);
     }
     let renewal = sign_attempt(&fixture, paid_id, 9000);
-    assert_used(&fixture, &submit_one(&fixture, &renewal).await, Finalized, &paid);
-    assert_used(&fixture, &fixture.look_up_transfer(&renewal).await, Finalized, &paid);
+    assert_used(
+        &fixture,
+        &submit_one(&fixture, &renewal).await,
+        Finalized,
+        &paid,
+    );
+    assert_used(
+        &fixture,
+        &fixture.look_up_transfer(&renewal).await,
+        Finalized,
+        &paid,
+    );
     fixture.backend.ledger.lock().is_history_missing = true;
     assert_eq!(submit_one(&fixture, &renewal).await.status, Indeterminate);
     assert_eq!(fixture.get_submitted(), [long]);
@@ -211,12 +296,23 @@ async fn bytes_that_were_over_the_quota_succeed_once_it_is_raised() {
     finalize_next(&fixture, &[&attempts[0], &attempts[1]], 0);
     for results in [waiting.await.unwrap(), fixture.submit_now(&attempts).await] {
         assert_eq!(get_statuses(&results), [Finalized, OverQuota]);
-        assert!(results[1].reason.as_ref().unwrap().contains("use dated ids"));
+        assert!(
+            results[1]
+                .reason
+                .as_ref()
+                .unwrap()
+                .contains("use dated ids")
+        );
     }
     assert_eq!(fixture.get_submitted().len(), 2);
     assert_eq!(fixture.look_up_transfer(&attempts[1]).await.status, Unknown);
     set_quota(&fixture, 2, 8);
     assert_eq!(submit_one(&fixture, &attempts[1]).await.status, Pending);
     finalize_next(&fixture, &[&attempts[1]], 0);
-    assert_used(&fixture, &submit_one(&fixture, &attempts[1]).await, Finalized, &attempts[1]);
+    assert_used(
+        &fixture,
+        &submit_one(&fixture, &attempts[1]).await,
+        Finalized,
+        &attempts[1],
+    );
 }

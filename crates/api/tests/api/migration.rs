@@ -5,7 +5,9 @@ use std::sync::Arc;
 use delmora_api::ChainReader;
 use delmora_types::api::TransferStatus::*;
 use delmora_types::governance::Operation;
-use delmora_types::{Fingerprints, ImportedId, Marker, Outcome, Slot, Transfer, derive_migrated_marker_id};
+use delmora_types::{
+    Fingerprints, ImportedId, Marker, Outcome, Slot, Transfer, derive_migrated_marker_id,
+};
 
 use crate::deduplication::{advance_time, build_uuid_v7, finalize_next, look_up_with_expiry};
 use crate::fixture::*;
@@ -31,7 +33,11 @@ fn switch_version(fixture: &Fixture) {
 }
 
 fn sign_migrated_marker(fixture: &Fixture) -> Transfer {
-    sign_marker(fixture, u128::from_be_bytes(derive_migrated_marker_id()), Marker::Migrated)
+    sign_marker(
+        fixture,
+        u128::from_be_bytes(derive_migrated_marker_id()),
+        Marker::Migrated,
+    )
 }
 
 /// Imports each of `transfers` with slot 1, and ends the migration.
@@ -42,7 +48,11 @@ fn migrate_member(fixture: &Fixture, transfers: &[&Transfer]) {
         fingerprint: Fingerprints::compute(transfer.as_ref()).undated,
     };
     let marker = Marker::Import(transfers.iter().map(build_import).collect());
-    let import = sign_marker(fixture, build_uuid_v7(synchronize_clock(fixture), 9), marker);
+    let import = sign_marker(
+        fixture,
+        build_uuid_v7(synchronize_clock(fixture), 9),
+        marker,
+    );
     let outcomes = finalize_next(fixture, &[&import, &sign_migrated_marker(fixture)], 0);
     assert_eq!(outcomes, [Outcome::Marked; 2]);
 }
@@ -62,19 +72,32 @@ async fn a_marker_is_rejected_until_version_4_is_in_force() {
 async fn transfers_that_are_pending_across_the_switch_get_an_answer() {
     let (fixture, _) = start_with_payment().await;
     let now_ms = synchronize_clock(&fixture);
-    let dated_ids = [now_ms, now_ms - WINDOW_MS, now_ms + WINDOW_MS].map(|time_ms| build_uuid_v7(time_ms, 1));
+    let dated_ids =
+        [now_ms, now_ms - WINDOW_MS, now_ms + WINDOW_MS].map(|time_ms| build_uuid_v7(time_ms, 1));
     let ids = [2, dated_ids[0], dated_ids[1], dated_ids[2]];
     let attempts = ids.map(|id| sign_attempt(&fixture, id, WINDOW_MS / 2));
     let waiting = fixture.start_submit(&attempts, LONG_TIMEOUT_MS);
     fixture.wait_for_submitted(4).await;
     switch_version(&fixture);
     finalize_next(&fixture, &[&attempts[0], &attempts[1]], 0);
-    assert_eq!(get_statuses(&waiting.await.unwrap()), [Unmigrated, Finalized, Overloaded, Overloaded]);
+    assert_eq!(
+        get_statuses(&waiting.await.unwrap()),
+        [Unmigrated, Finalized, Overloaded, Overloaded]
+    );
     // A block of version 3 can be stamped as late as the start of the slot a window after it.
     advance_time(&fixture, 0);
     let results = fixture.submit_now(&attempts).await;
-    assert_eq!(get_statuses(&results), [Unmigrated, Finalized, Expired, Rejected]);
-    assert!(results[0].reason.as_ref().unwrap().contains("delmora transfer migrate"));
+    assert_eq!(
+        get_statuses(&results),
+        [Unmigrated, Finalized, Expired, Rejected]
+    );
+    assert!(
+        results[0]
+            .reason
+            .as_ref()
+            .unwrap()
+            .contains("delmora transfer migrate")
+    );
     assert_absent(&fixture, &results[2], &attempts[2], false);
 }
 
@@ -85,21 +108,45 @@ async fn a_migration_makes_the_answers_about_earlier_ids_definite() {
     switch_version(&fixture);
     advance_time(&fixture, 10 * WINDOW_MS);
     let attempts = [1, 2].map(|id| sign_attempt(&fixture, id, 100_000));
-    assert_eq!(get_statuses(&fixture.submit_now(&attempts).await), [Unmigrated; 2]);
+    assert_eq!(
+        get_statuses(&fixture.submit_now(&attempts).await),
+        [Unmigrated; 2]
+    );
     for unproved in [&attempts[0], &old_dated] {
-        assert_eq!(fixture.look_up_transfer(unproved).await.status, Indeterminate);
+        assert_eq!(
+            fixture.look_up_transfer(unproved).await.status,
+            Indeterminate
+        );
     }
-    assert_used(&fixture, &look_up_with_expiry(&fixture, &paid).await, Finalized, &paid);
-    assert_absent(&fixture, &submit_one(&fixture, &old_dated).await, &old_dated, false);
+    assert_used(
+        &fixture,
+        &look_up_with_expiry(&fixture, &paid).await,
+        Finalized,
+        &paid,
+    );
+    assert_absent(
+        &fixture,
+        &submit_one(&fixture, &old_dated).await,
+        &old_dated,
+        false,
+    );
 
     migrate_member(&fixture, &[&paid]);
-    assert_absent(&fixture, &submit_one(&fixture, &old_dated).await, &old_dated, true);
+    assert_absent(
+        &fixture,
+        &submit_one(&fixture, &old_dated).await,
+        &old_dated,
+        true,
+    );
     let query_count = fixture.backend.ledger.lock().history_query_count;
     assert_eq!(fixture.look_up_transfer(&attempts[1]).await.status, Unknown);
     let results = fixture.submit_now(&attempts).await;
     assert_used(&fixture, &results[0], Finalized, &paid);
     assert_eq!(results[1].status, Pending);
-    assert_eq!(fixture.backend.ledger.lock().history_query_count, query_count);
+    assert_eq!(
+        fixture.backend.ledger.lock().history_query_count,
+        query_count
+    );
 }
 
 #[tokio::test]
@@ -120,11 +167,25 @@ async fn a_false_import_is_indeterminate_and_affects_no_other_id() {
 async fn a_migration_ends_although_another_body_has_used_its_marker_id() {
     let (fixture, _) = start_with_payment().await;
     switch_version(&fixture);
-    let other = sign_marker(&fixture, u128::from_be_bytes(derive_migrated_marker_id()), Marker::Cancel);
+    let other = sign_marker(
+        &fixture,
+        u128::from_be_bytes(derive_migrated_marker_id()),
+        Marker::Cancel,
+    );
     finalize_next(&fixture, &[&other], 0);
     let marker = sign_migrated_marker(&fixture);
     assert_eq!(submit_one(&fixture, &marker).await.status, Pending);
     finalize_next(&fixture, &[&marker], 0);
-    assert_used(&fixture, &submit_one(&fixture, &marker).await, Cancelled, &other);
-    assert_eq!(submit_one(&fixture, &sign_attempt(&fixture, 2, 9000)).await.status, Pending);
+    assert_used(
+        &fixture,
+        &submit_one(&fixture, &marker).await,
+        Cancelled,
+        &other,
+    );
+    assert_eq!(
+        submit_one(&fixture, &sign_attempt(&fixture, 2, 9000))
+            .await
+            .status,
+        Pending
+    );
 }

@@ -17,7 +17,12 @@ async fn a_backend_without_a_submitter_serves_receipts_and_refuses_submissions()
         attester: None,
     };
     let genesis = fixture.network.genesis.clone();
-    let api = Api::new(genesis, fixture.verifier.clone(), backend, Limits::default());
+    let api = Api::new(
+        genesis,
+        fixture.verifier.clone(),
+        backend,
+        Limits::default(),
+    );
     api.publish_execution_certificate(fixture.network.certify_execution(&block));
     api.set_ready();
     let listen = "127.0.0.1:0".parse().unwrap();

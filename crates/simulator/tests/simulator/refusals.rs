@@ -29,10 +29,16 @@ fn a_body_over_the_quota_enters_one_block_for_each_submission() -> Verdict {
         })
     }));
     let refused = &payments[7];
-    for (round, transfers) in [&payments[..], &payments[7..], &payments[7..]].into_iter().enumerate() {
+    for (round, transfers) in [&payments[..], &payments[7..], &payments[7..]]
+        .into_iter()
+        .enumerate()
+    {
         simulation.submit_transfers(ORIGIN, transfers.to_vec());
         simulation.run_for(30_000)?;
-        assert_eq!(list_outcomes(&simulation, refused), vec![Outcome::OverQuota; round + 1]);
+        assert_eq!(
+            list_outcomes(&simulation, refused),
+            vec![Outcome::OverQuota; round + 1]
+        );
         assert_eq!(simulation.get_charged_bytes(ORIGIN), 0);
     }
     let cancel = Marker::Cancel.to_body(refused.as_ref().get_key(), template.expires_at_ms);

@@ -1,10 +1,9 @@
 //! The results of a submission. No replay of signed bytes can contradict one (R7).
 
-use delmora_types::api::EvidenceVerifier;
+use delmora_types::api::TransferResult;
 use delmora_types::api::TransferStatus::{Expired, Indeterminate};
 use delmora_types::{
-    AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
-    SlotProof, TransferRef,
+    AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Outcome, Parameters, TransferRef,
 };
 use tokio::time::Instant;
 
@@ -78,19 +77,17 @@ pub(in crate::transfers) async fn prove_repeats(
     answers: &mut [Answer],
 ) -> Vec<usize> {
     let tip = state.reader.get_chain_state();
-    let verifier = OwnEvidence(tip.get_configuration().get_parameters());
+    let parameters = tip.get_configuration().get_parameters();
     let (mut claims, mut repeats) = (Vec::new(), Vec::new());
     for (index, transfer) in iter_transfers(candidates) {
         let result = &answers[index].result;
-        let is_indefinite = result.status == Expired
-            || result.transfer.is_some() && result.verify(transfer, &verifier) == Ok(None);
-        if !is_indefinite {
+        if result.status != Expired && is_decided(result, transfer, parameters) {
             continue;
         }
         if find_history_query(&tip, transfer).is_none() {
             repeats.push((index, transfer));
         } else if let Some(receipt) = &result.receipt
-            && receipt.precedes_deadline(transfer, verifier.0)
+            && receipt.precedes_deadline(transfer, parameters)
         {
             // Peers attest no absence here: alone, it would read as `expired` for a repeat
             // that was reported `finalized`.
@@ -108,10 +105,7 @@ pub(in crate::transfers) async fn prove_repeats(
     }
     let mut unproved = Vec::new();
     for (index, transfer) in repeats {
-        if !matches!(
-            answers[index].result.verify(transfer, &verifier),
-            Ok(Some(_))
-        ) {
+        if !is_decided(&answers[index].result, transfer, parameters) {
             answers[index].set_retryable("no block has skipped this body as a repeat");
             unproved.push(index);
         }
@@ -124,23 +118,19 @@ fn find_history_query(tip: &ChainState, transfer: TransferRef<'_>) -> Option<His
     tip.find_history_query(&transfer.into())
 }
 
-/// Accepts the signatures that this validator has already verified.
-struct OwnEvidence<'a>(&'a Parameters);
-
-impl EvidenceVerifier for OwnEvidence<'_> {
-    fn get_parameters(&self) -> Parameters {
-        self.0.clone()
-    }
-
-    fn verify_slot_proof(&self, _: &SlotProof) -> delmora_types::Result<()> {
-        Ok(())
-    }
-
-    fn verify_absence(
-        &self,
-        _: &AbsenceClaim,
-        _: &AbsenceCertificate,
-    ) -> delmora_types::Result<()> {
-        Ok(())
-    }
+/// Returns whether `result` needs no further proof about `submitted`. Clients of release 0.4.0 accept
+/// another body's receipt only if its entry spans their deadline, or with a skip of their own body.
+fn is_decided(
+    result: &TransferResult,
+    submitted: TransferRef<'_>,
+    parameters: &Parameters,
+) -> bool {
+    let (Some(receipt), Some(applied)) = (&result.receipt, &result.transfer) else {
+        return true;
+    };
+    receipt.decides_claim(applied.as_ref(), submitted.into(), parameters)
+        || result.repeat_receipt.as_ref().is_some_and(|repeat| {
+            applied.as_ref().is_same_payment(submitted)
+                || repeat.find_outcome(submitted) == Ok(Outcome::Conflict)
+        })
 }
