@@ -1,7 +1,9 @@
 //! Receipts files: JSON Lines with transfers and their receipts. They only ever grow.
 
 mod appender;
+mod encoder;
 mod line;
+mod line_verifier;
 mod reader;
 
 use std::collections::BTreeSet;
@@ -12,8 +14,11 @@ use anyhow::{Context, Result};
 use delmora_types::Slot;
 
 pub(crate) use self::appender::ReceiptAppender;
-pub(crate) use self::line::{ABSENT_SIGNATURE, StoredLine, StoredReceipt};
+pub use self::encoder::ReceiptEncoder;
+use self::line::StoredLine;
+pub use self::line_verifier::{LineVerifier, VerifiedLine};
 pub(crate) use self::reader::{LINE_PREFIX, iter_complete_lines, iter_lines};
+pub use self::reader::{count_torn_bytes, is_torn_line, iter_receipt_lines};
 use crate::anchors::AnchorSource;
 use crate::input::Row;
 use crate::network::Network;

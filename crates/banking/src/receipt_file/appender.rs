@@ -12,16 +12,10 @@ use delmora_client::ProofVerifier;
 use delmora_types::governance::ConfigurationHistory;
 use delmora_types::{ChainProof, Hash, Receipt, Slot, Transfer};
 
-use super::line::{NewLine, StoredLine, StoredReceipt, replace_unproved_signature};
+use super::encoder::ReceiptEncoder;
+use super::line::{StoredLine, StoredReceipt};
 use super::reader::{is_torn_line, iter_receipt_lines};
-use crate::carried_proofs::LineEncoder;
 use crate::output::sync_parent_directory;
-
-/// The receipts that are collected for one line. A killed run loses them, and the next run fetches
-/// them again.
-const MAX_COLLECTED_COUNT: usize = 8192;
-/// An anchor with the signatures of 1,024 validators has under 200 kB.
-const MAX_LINE_ANCHOR_COUNT: usize = 64;
 
 /// Appends the receipts that a file lacks. It holds the file's lock, so runs can share a file.
 pub(crate) struct ReceiptAppender {
@@ -33,7 +27,8 @@ pub(crate) struct ReceiptAppender {
     /// The slots of this run's receipts whose stored proof may have only `f + 1` signatures.
     unanchored_slots: BTreeSet<Slot>,
     verifier: Arc<ProofVerifier>,
-    encoder: LineEncoder,
+    encoder: ReceiptEncoder,
+    /// A killed run loses these, and the next run fetches them again.
     collected: Vec<(Transfer, Receipt)>,
 }
 
@@ -95,9 +90,7 @@ impl ReceiptAppender {
             anchored_slots,
             unanchored_slots: BTreeSet::new(),
             verifier,
-            encoder: LineEncoder {
-                proof_count: proof_slots.len() as u64,
-            },
+            encoder: ReceiptEncoder::new(proof_slots.len() as u64),
             collected: Vec::new(),
         })
     }
@@ -116,9 +109,8 @@ impl ReceiptAppender {
         if is_stored {
             return Ok(());
         }
-        let transfer = replace_unproved_signature(transfer, &receipt)?;
         self.collected.push((transfer, receipt));
-        if self.collected.len() >= MAX_COLLECTED_COUNT {
+        if self.collected.len() >= ReceiptEncoder::MAX_COLLECTED_COUNT {
             self.write_collected()
                 .with_context(|| self.describe_write_error())?;
         }
@@ -126,23 +118,15 @@ impl ReceiptAppender {
     }
 
     fn write_collected(&mut self) -> Result<()> {
-        let lines = NewLine::build_all(&std::mem::take(&mut self.collected))?;
-        lines.iter().try_for_each(|line| self.write_line(line))
-    }
-
-    fn write_line(&mut self, line: &NewLine) -> Result<()> {
-        let mut bytes = Vec::new();
-        self.encoder.append_line(line, &self.verifier, &mut bytes)?;
+        let pairs = std::mem::take(&mut self.collected);
+        let bytes = self.encoder.encode_receipts(pairs, &self.verifier)?;
         Ok(self.file.write_all(&bytes)?)
     }
 
     /// Adds verified `anchors`.
     pub(super) fn append_anchors(&mut self, anchors: &[ChainProof]) -> Result<()> {
-        for chunk in anchors.chunks(MAX_LINE_ANCHOR_COUNT) {
-            (self.write_line(&NewLine::from_anchors(chunk.to_vec())))
-                .with_context(|| self.describe_write_error())?;
-        }
-        Ok(())
+        let bytes = self.encoder.encode_anchors(anchors, &self.verifier)?;
+        (self.file.write_all(&bytes)).with_context(|| self.describe_write_error())
     }
 
     /// Makes the appended receipts durable, and returns the slots for [`super::anchor_receipts`].
@@ -188,6 +172,7 @@ mod tests {
     use delmora_types::{Genesis, Signature};
 
     use super::*;
+    use crate::receipt_file::line::NewLine;
     use crate::verify::verify_receipts;
 
     #[test]
@@ -201,20 +186,21 @@ mod tests {
             let text = fs::read_to_string(sample.join("receipts.jsonl")).unwrap();
             let stored = StoredLine::parse_line(text.lines().next().unwrap().as_bytes()).unwrap();
             let [altered, saved] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
-            let [mut unchecked, mut appender] = [&altered, &saved]
-                .map(|file| ReceiptAppender::open(file.path(), verifier.clone()).unwrap());
+            let mut appender = ReceiptAppender::open(saved.path(), verifier.clone()).unwrap();
+            let mut unchecked = Vec::new();
             for (transfer, receipt) in stored.into_receipts().unwrap() {
                 let StoredReceipt::Effect(receipt) = receipt else {
                     panic!("{name} has version 1");
                 };
                 let body = transfer.as_ref().to_body();
                 let transfer = body.with_signature(Signature([0x11; 64])).unwrap();
-                unchecked
-                    .collected
-                    .push((transfer.clone(), receipt.clone()));
+                unchecked.push((transfer.clone(), receipt.clone()));
                 appender.append_receipt(transfer, receipt).unwrap();
             }
-            drop((unchecked, appender));
+            drop(appender);
+            let lines = NewLine::build_all(&unchecked).unwrap();
+            let bytes = ReceiptEncoder::new(0).encode_lines(lines, &verifier);
+            fs::write(&altered, bytes.unwrap()).unwrap();
             let error = verify_receipts(&verifier, altered.path(), None).unwrap_err();
             assert!(error.to_string().starts_with("line 1: transfer.signature"));
             verify_receipts(&verifier, saved.path(), None).unwrap();

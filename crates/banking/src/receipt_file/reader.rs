@@ -37,9 +37,9 @@ pub(crate) fn iter_lines(
         .filter(|item| !matches!(item, Ok((_, line)) if line.trim_ascii().is_empty()))
 }
 
-/// Yields the lines of a receipts file, like [`iter_lines`]. A writer that appended to a torn line
-/// joined two, which are yielded separately with one number.
-pub(super) fn iter_receipt_lines(file: impl Read) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+/// Yields the lines of a receipts file that are not blank, each with its number. A writer that
+/// appended to a torn line joined two, which are yielded separately with one number.
+pub fn iter_receipt_lines(file: impl Read) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
     iter_lines(file, MAX_LINE_BYTES).flat_map(|item| match item {
         Ok((number, line)) => {
             Vec::from_iter((split_joined_lines(line).into_iter()).map(|line| Ok((number, line))))
@@ -61,6 +61,14 @@ fn split_joined_lines(mut line: Vec<u8>) -> Vec<Vec<u8>> {
     lines
 }
 
+/// Returns how many bytes to remove from the end of a file whose last line is `line`, before an append.
+pub fn count_torn_bytes(line: Vec<u8>) -> usize {
+    let lines = split_joined_lines(line).into_iter().rev();
+    (lines.take_while(|line| is_torn_line(line)))
+        .map(|line| line.len())
+        .sum()
+}
+
 /// Like [`iter_receipt_lines`], without the torn ones.
 pub(crate) fn iter_complete_lines(file: impl Read) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
     iter_receipt_lines(file).filter(|item| match item {
@@ -76,7 +84,7 @@ pub(crate) fn iter_complete_lines(file: impl Read) -> impl Iterator<Item = Resul
 
 /// Returns whether `line` is the part of a line that a killed run or a full disk leaves. After
 /// a power loss, zeros can follow it.
-pub(super) fn is_torn_line(line: &[u8]) -> bool {
+pub fn is_torn_line(line: &[u8]) -> bool {
     let length = line
         .iter()
         .rposition(|byte| *byte != 0)

@@ -1,21 +1,19 @@
 //! Verifies a receipts file, offline or against the chain.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, GenesisVerifier, Hash, Slot, Transfer, Verifier};
+use delmora_types::{Fingerprints, Hash, Slot, Transfer};
 
 use super::live::{SavedSlot, find_void_slots};
 use crate::amount::Totals;
-use crate::anchors::verify_anchors;
-use crate::carried_proofs::add_carried_proofs;
 use crate::export::{ExportFormat, write_csv_rows};
 use crate::network::Network;
-use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
+use crate::receipt_file::{LineVerifier, iter_complete_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
 
 type Fingerprint = [u8; 16];
@@ -52,20 +50,6 @@ struct VerifiedFile {
     payments: Vec<ProvedPayment>,
     /// The undated fingerprints of the transfers with version 1 receipts.
     included: HashSet<Fingerprint>,
-}
-
-/// Returns whether the signature is valid in any known configuration. `key_verifiers` caches those by number.
-fn is_signed_by_debtor(
-    transfer: &Transfer,
-    verifier: &ProofVerifier,
-    key_verifiers: &mut Vec<GenesisVerifier>,
-) -> Result<bool> {
-    let last_number = key_verifiers.len() - 1;
-    for (number, proof) in (last_number..).zip(verifier.list_proofs(last_number as u64)) {
-        let configuration = proof.build_configuration(key_verifiers[number].get_configuration())?;
-        key_verifiers.push(GenesisVerifier::new(&configuration));
-    }
-    Ok((key_verifiers.iter().rev()).any(|keys| keys.verify_batch(&[], &[transfer.as_ref()])))
 }
 
 /// Verifies every line of a receipts file offline, and lists each payment once in `listing`, as CSV.
@@ -156,64 +140,29 @@ fn build_report(
 
 fn verify_file(verifier: &ProofVerifier, path: &Path) -> Result<VerifiedFile> {
     let (mut payments, mut included) = (Vec::new(), HashSet::new());
-    let mut verify_receipt = |(transfer, receipt): (Transfer, StoredReceipt)| {
-        let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
-        let receipt = match receipt {
-            StoredReceipt::Effect(receipt) => receipt,
-            StoredReceipt::Inclusion {
-                proof,
-                header,
-                certificate,
-            } => {
-                proof.verify(transfer.as_ref(), &header)?;
-                certificate.check_header(&header)?;
-                included.insert(undated);
-                let history = verifier.get_history();
-                let (configuration, signatures) = history.get_signers(header.slot);
-                return Ok(certificate.verify(configuration, signatures)?);
-            }
-        };
-        verifier.verify_receipt(&transfer, &receipt)?;
-        payments.push(ProvedPayment {
-            transfer,
-            fingerprints: (exact, undated),
-            slot: receipt.header.slot,
-            timestamp_ms: receipt.header.timestamp_ms,
-            outcomes_root: *receipt.get_outcomes_root(),
-        });
-        anyhow::Ok(())
-    };
-    let mut anchored_hashes = BTreeSet::new();
-    let mut key_verifiers = vec![GenesisVerifier::new(verifier.get_genesis())];
-    let mut false_signature_line = None;
-    let mut verify_line = |number: u64, line: &[u8]| {
-        let line = StoredLine::parse_line(line)?;
-        add_carried_proofs(&line.configuration_proofs, verifier)?;
-        anchored_hashes.extend(verify_anchors(&line.anchors, verifier)?);
-        let receipts = line.into_receipts()?;
-        for (transfer, receipt) in &receipts {
-            let signature = transfer.as_ref().get_signature();
-            if ![receipt.get_signature(), ABSENT_SIGNATURE].contains(&signature)
-                && !is_signed_by_debtor(transfer, verifier, &mut key_verifiers)?
-            {
-                false_signature_line.get_or_insert(number);
-            }
+    let mut line_verifier = LineVerifier::new(verifier.get_genesis());
+    for item in iter_complete_lines(File::open(path)?) {
+        let (number, text) = item?;
+        let line = (line_verifier.verify_line(number, &text, verifier))
+            .with_context(|| format!("line {number}"))?;
+        for transfer in line.included {
+            included.insert(Fingerprints::compute(transfer.as_ref()).undated);
         }
-        receipts.into_iter().try_for_each(&mut verify_receipt)
-    };
-    for item in iter_complete_lines(&File::open(path)?) {
-        let (number, line) = item?;
-        verify_line(number, &line).with_context(|| format!("line {number}"))?;
+        for (transfer, receipt) in line.receipts {
+            let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
+            payments.push(ProvedPayment {
+                transfer,
+                fingerprints: (exact, undated),
+                slot: receipt.header.slot,
+                timestamp_ms: receipt.header.timestamp_ms,
+                outcomes_root: *receipt.get_outcomes_root(),
+            });
+        }
     }
     ensure!(
         payments.len() + included.len() > 0,
         "the file has no receipts"
     );
-    if let Some(number) = false_signature_line {
-        bail!(
-            "line {number}: transfer.signature is neither receipt.signature nor a signature of the debtor; `delmora transfer status FILE --receipts NEW_FILE` fetches the receipts again"
-        );
-    }
-    verifier.confirm_hashes(&anchored_hashes);
+    line_verifier.finish_file(verifier)?;
     Ok(VerifiedFile { payments, included })
 }

@@ -1,0 +1,115 @@
+//! Verifies the lines of a receipts file offline, for the commands and the Python client.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use delmora_client::ProofVerifier;
+use delmora_types::{
+    ChainProof, Genesis, GenesisVerifier, Hash, Receipt, Slot, Transfer, Verifier,
+};
+
+use super::line::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, replace_unproved_signature};
+use crate::anchors::verify_anchors;
+use crate::carried_proofs::add_carried_proofs;
+
+/// The verified content of one line.
+#[derive(Default)]
+pub struct VerifiedLine {
+    /// The transfers that took effect. A false `transfer.signature` is replaced by the proved one.
+    pub receipts: Vec<(Transfer, Receipt)>,
+    /// The transfers whose version 1 receipts prove only their inclusion.
+    pub included: Vec<Transfer>,
+    /// The proofs that confirm the `f + 1` signatures of the file's receipts.
+    pub anchors: Vec<ChainProof>,
+}
+
+/// The state that the lines of one file share.
+pub struct LineVerifier {
+    anchored_hashes: BTreeSet<(Slot, Hash)>,
+    /// The member keys of each configuration, by its number.
+    key_verifiers: Vec<GenesisVerifier>,
+    false_signature_line: Option<u64>,
+}
+
+impl LineVerifier {
+    /// Returns the state before the first line.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            anchored_hashes: BTreeSet::new(),
+            key_verifiers: vec![GenesisVerifier::new(genesis)],
+            false_signature_line: None,
+        }
+    }
+
+    /// Verifies the complete line `text`, and adds its configuration proofs to `verifier`.
+    pub fn verify_line(
+        &mut self,
+        number: u64,
+        text: &[u8],
+        verifier: &ProofVerifier,
+    ) -> Result<VerifiedLine> {
+        let mut stored = StoredLine::parse_line(text)?;
+        add_carried_proofs(&stored.configuration_proofs, verifier)?;
+        (self.anchored_hashes).extend(verify_anchors(&stored.anchors, verifier)?);
+        let mut line = VerifiedLine {
+            anchors: std::mem::take(&mut stored.anchors),
+            ..VerifiedLine::default()
+        };
+        for (mut transfer, receipt) in stored.into_receipts()? {
+            let signature = transfer.as_ref().get_signature();
+            let is_false = ![receipt.get_signature(), ABSENT_SIGNATURE].contains(&signature)
+                && !self.is_signed_by_debtor(&transfer, verifier)?;
+            if is_false {
+                self.false_signature_line.get_or_insert(number);
+            }
+            match receipt {
+                StoredReceipt::Effect(receipt) => {
+                    verifier.verify_receipt(&transfer, &receipt)?;
+                    if is_false {
+                        transfer = replace_unproved_signature(transfer, &receipt)?;
+                    }
+                    line.receipts.push((transfer, receipt));
+                }
+                StoredReceipt::Inclusion {
+                    proof,
+                    header,
+                    certificate,
+                } => {
+                    proof.verify(transfer.as_ref(), &header)?;
+                    certificate.check_header(&header)?;
+                    let history = verifier.get_history();
+                    let (configuration, signatures) = history.get_signers(header.slot);
+                    certificate.verify(configuration, signatures)?;
+                    line.included.push(transfer);
+                }
+            }
+        }
+        Ok(line)
+    }
+
+    /// Confirms the anchored chain hashes in `verifier`, and fails if a line had a false signature.
+    pub fn finish_file(&self, verifier: &ProofVerifier) -> Result<()> {
+        verifier.confirm_hashes(&self.anchored_hashes);
+        if let Some(number) = self.false_signature_line {
+            bail!(
+                "line {number}: transfer.signature is neither receipt.signature nor a signature of the debtor; `delmora transfer status FILE --receipts NEW_FILE` fetches the receipts again"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether the signature is valid in any known configuration.
+    fn is_signed_by_debtor(
+        &mut self,
+        transfer: &Transfer,
+        verifier: &ProofVerifier,
+    ) -> Result<bool> {
+        let key_verifiers = &mut self.key_verifiers;
+        let last_number = key_verifiers.len() - 1;
+        for (number, proof) in (last_number..).zip(verifier.list_proofs(last_number as u64)) {
+            let previous = key_verifiers[number].get_configuration();
+            key_verifiers.push(GenesisVerifier::new(&proof.build_configuration(previous)?));
+        }
+        Ok((key_verifiers.iter().rev()).any(|keys| keys.verify_batch(&[], &[transfer.as_ref()])))
+    }
+}
