@@ -4,7 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod amount;
-mod anchors;
+pub mod anchors;
 mod batch_record;
 mod batch_search;
 mod carried_proofs;
@@ -19,6 +19,7 @@ pub mod output;
 pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
+pub mod reference;
 pub mod renewal_record;
 pub mod results;
 mod selection;

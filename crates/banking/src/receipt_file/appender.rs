@@ -10,11 +10,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
 use delmora_types::governance::ConfigurationHistory;
-use delmora_types::{ChainProof, Hash, Receipt, Slot, Transfer};
+use delmora_types::{Hash, Receipt, Slot, Transfer};
 
 use super::encoder::ReceiptEncoder;
 use super::line::{StoredLine, StoredReceipt};
 use super::reader::{is_torn_line, iter_receipt_lines};
+use crate::anchors::Anchor;
 use crate::output::sync_parent_directory;
 
 /// Appends the receipts that a file lacks. It holds the file's lock, so runs can share a file.
@@ -23,7 +24,8 @@ pub(crate) struct ReceiptAppender {
     path: PathBuf,
     /// Each with its block's hash, since a body is paid again after an override has voided its block.
     stored_body_hashes: HashSet<(Hash, Hash)>,
-    anchored_slots: HashSet<Slot>,
+    /// The slots of the file's earlier receipts that have only `f + 1` signatures and no anchor.
+    stored_unanchored_slots: HashSet<Slot>,
     /// The slots of this run's receipts whose stored proof may have only `f + 1` signatures.
     unanchored_slots: BTreeSet<Slot>,
     verifier: Arc<ProofVerifier>,
@@ -44,7 +46,7 @@ impl ReceiptAppender {
         ensure!(file.metadata()?.is_file(), "it is not a regular file");
         file.lock()?;
         // Concatenated files repeat proofs.
-        let mut proof_slots = HashSet::new();
+        let (mut proof_slots, mut minority_slots) = (HashSet::new(), HashSet::new());
         let (mut anchored_slots, window) = (
             HashSet::new(),
             verifier.get_genesis().get_parameters().window,
@@ -64,15 +66,16 @@ impl ReceiptAppender {
             proof_slots.extend(
                 (stored.configuration_proofs.iter()).map(|proof| proof.amendment.first_slot),
             );
-            anchored_slots.extend(
-                (stored.anchors.iter())
-                    .map(|anchor| anchor.get_signed_slot().saturating_sub(window)),
-            );
+            anchored_slots
+                .extend((stored.anchors.iter()).map(|anchor| anchor.get_anchored_slot(window)));
             for (transfer, receipt) in stored.into_receipts().with_context(describe_error)? {
                 if let StoredReceipt::Effect(receipt) = receipt
                     && !needs_replacement(&receipt, &history)
                 {
                     stored_body_hashes.insert(compute_receipt_key(&transfer, &receipt));
+                    if !verifier.is_permanent(&receipt) {
+                        minority_slots.insert(receipt.header.slot);
+                    }
                 }
             }
             is_terminated = line.ends_with(b"\n");
@@ -87,7 +90,7 @@ impl ReceiptAppender {
             file,
             path: path.to_owned(),
             stored_body_hashes,
-            anchored_slots,
+            stored_unanchored_slots: &minority_slots - &anchored_slots,
             unanchored_slots: BTreeSet::new(),
             verifier,
             encoder: ReceiptEncoder::new(proof_slots.len() as u64),
@@ -99,8 +102,8 @@ impl ReceiptAppender {
     pub fn append_receipt(&mut self, transfer: Transfer, receipt: Receipt) -> Result<()> {
         let is_stored = !(self.stored_body_hashes).insert(compute_receipt_key(&transfer, &receipt));
         let needs_anchor = match is_stored {
-            true => !self.anchored_slots.contains(&receipt.header.slot),
-            false => receipt.get_minority_signatures().is_some(),
+            true => self.stored_unanchored_slots.contains(&receipt.header.slot),
+            false => !self.verifier.is_permanent(&receipt),
         };
         // A slot of protocol version 1 has no commitment that an anchor could confirm.
         if needs_anchor && receipt.get_commitment().is_some() {
@@ -124,7 +127,7 @@ impl ReceiptAppender {
     }
 
     /// Adds verified `anchors`.
-    pub(super) fn append_anchors(&mut self, anchors: &[ChainProof]) -> Result<()> {
+    pub(super) fn append_anchors(&mut self, anchors: &[Anchor]) -> Result<()> {
         let bytes = self.encoder.encode_anchors(anchors, &self.verifier)?;
         (self.file.write_all(&bytes)).with_context(|| self.describe_write_error())
     }

@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use delmora_client::ProofVerifier;
-use delmora_types::{ChainProof, Receipt, Transfer};
+use delmora_types::{Receipt, Transfer};
 
 use super::line::{NewLine, replace_unproved_signature};
+use crate::anchors::Anchor;
 use crate::carried_proofs::LineEncoder;
 
-/// An anchor with the signatures of 1,024 validators has under 200 kB.
+/// An anchor with the signatures of 1,024 validators has under 400 kB.
 const MAX_LINE_ANCHOR_COUNT: usize = 64;
 
 /// Encodes the lines of one file. Each carries the configuration proofs that the file lacks.
@@ -37,7 +38,7 @@ impl ReceiptEncoder {
     /// Returns the lines that hold the verified `anchors`.
     pub fn encode_anchors(
         &mut self,
-        anchors: &[ChainProof],
+        anchors: &[Anchor],
         verifier: &ProofVerifier,
     ) -> Result<Vec<u8>> {
         let chunks = anchors.chunks(MAX_LINE_ANCHOR_COUNT);

@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use delmora_client::ProofVerifier;
-use delmora_types::{
-    ChainProof, Genesis, GenesisVerifier, Hash, Receipt, Slot, Transfer, Verifier,
-};
+use delmora_types::{Genesis, GenesisVerifier, Hash, Receipt, Slot, Transfer, Verifier};
 
 use super::line::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, replace_unproved_signature};
-use crate::anchors::verify_anchors;
+use crate::anchors::{Anchor, verify_anchors};
 use crate::carried_proofs::add_carried_proofs;
 
 /// The verified content of one line.
@@ -20,7 +18,7 @@ pub struct VerifiedLine {
     /// The transfers whose version 1 receipts prove only their inclusion.
     pub included: Vec<Transfer>,
     /// The proofs that confirm the `f + 1` signatures of the file's receipts.
-    pub anchors: Vec<ChainProof>,
+    pub anchors: Vec<Anchor>,
 }
 
 /// The state that the lines of one file share.
