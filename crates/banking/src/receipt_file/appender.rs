@@ -122,13 +122,13 @@ impl ReceiptAppender {
 
     fn write_collected(&mut self) -> Result<()> {
         let pairs = std::mem::take(&mut self.collected);
-        let bytes = self.encoder.encode_receipts(pairs, &self.verifier)?;
+        let bytes = self.encoder.encode_receipts(pairs, Some(&self.verifier))?;
         Ok(self.file.write_all(&bytes)?)
     }
 
     /// Adds verified `anchors`.
     pub(super) fn append_anchors(&mut self, anchors: &[Anchor]) -> Result<()> {
-        let bytes = self.encoder.encode_anchors(anchors, &self.verifier)?;
+        let bytes = self.encoder.encode_anchors(anchors, Some(&self.verifier))?;
         (self.file.write_all(&bytes)).with_context(|| self.describe_write_error())
     }
 
@@ -202,7 +202,7 @@ mod tests {
             }
             drop(appender);
             let lines = NewLine::build_all(&unchecked).unwrap();
-            let bytes = ReceiptEncoder::new(0).encode_lines(lines, &verifier);
+            let bytes = ReceiptEncoder::new(0).encode_lines(lines, None);
             fs::write(&altered, bytes.unwrap()).unwrap();
             let error = verify_receipts(&verifier, altered.path(), None).unwrap_err();
             assert!(error.to_string().starts_with("line 1: transfer.signature"));

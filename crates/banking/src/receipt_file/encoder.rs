@@ -11,7 +11,7 @@ use crate::carried_proofs::LineEncoder;
 /// An anchor with the signatures of 1,024 validators has under 400 kB.
 const MAX_LINE_ANCHOR_COUNT: usize = 64;
 
-/// Encodes the lines of one file. Each carries the configuration proofs that the file lacks.
+/// Encodes the lines of one file. Each carries the configuration proofs of `verifier` that the file lacks.
 pub struct ReceiptEncoder(LineEncoder);
 
 impl ReceiptEncoder {
@@ -27,7 +27,7 @@ impl ReceiptEncoder {
     pub fn encode_receipts(
         &mut self,
         pairs: Vec<(Transfer, Receipt)>,
-        verifier: &ProofVerifier,
+        verifier: Option<&ProofVerifier>,
     ) -> Result<Vec<u8>> {
         let replace_signature =
             |(transfer, receipt)| Ok((replace_unproved_signature(transfer, &receipt)?, receipt));
@@ -39,7 +39,7 @@ impl ReceiptEncoder {
     pub fn encode_anchors(
         &mut self,
         anchors: &[Anchor],
-        verifier: &ProofVerifier,
+        verifier: Option<&ProofVerifier>,
     ) -> Result<Vec<u8>> {
         let chunks = anchors.chunks(MAX_LINE_ANCHOR_COUNT);
         let lines = chunks.map(|chunk| NewLine::from_anchors(chunk.to_vec()));
@@ -49,11 +49,16 @@ impl ReceiptEncoder {
     pub(super) fn encode_lines(
         &mut self,
         lines: impl IntoIterator<Item = NewLine>,
-        verifier: &ProofVerifier,
+        verifier: Option<&ProofVerifier>,
     ) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         for line in lines {
-            self.0.append_line(&line, verifier, &mut bytes)?;
+            if let Some(verifier) = verifier {
+                self.0.append_line(&line, verifier, &mut bytes)?;
+            } else {
+                serde_json::to_writer(&mut bytes, &line)?;
+                bytes.push(b'\n');
+            }
         }
         Ok(bytes)
     }
