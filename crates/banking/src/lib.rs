@@ -4,12 +4,16 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod amount;
+<<<<<<< HEAD
 pub mod anchors;
 mod batch_record;
 mod batch_search;
+=======
+mod anchors;
+mod batch;
+>>>>>>> integration
 mod carried_proofs;
 mod comparison;
-mod date_record;
 pub mod error;
 pub mod export;
 pub mod input;
@@ -20,10 +24,8 @@ pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
 pub mod reference;
-pub mod renewal_record;
 pub mod results;
-mod selection;
-mod state_file;
+pub mod row_result;
 pub mod statement;
 pub mod status;
 pub mod submit;

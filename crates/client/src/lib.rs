@@ -12,7 +12,7 @@
 //! # async fn pay(id: [u8; 16], date_ms: u64) -> Result<(), Box<dyn std::error::Error>> {
 //! let devnet = Devnet::load("devnet")?;
 //! let client = Client::new(ClientConfig::new(devnet.endpoints), Arc::new(ProofVerifier::new(devnet.genesis)))?;
-//! // `id` and `date_ms` come from the payment's record, so running this again never pays twice.
+//! // `id` and `date_ms` come from the payment's record. The ledger pays an id at most once.
 //! let body = TransferBody {
 //!     debtor_member: devnet.members[0].id,
 //!     id,
@@ -36,18 +36,19 @@ mod client;
 mod config;
 mod configuration;
 mod connection;
-mod current_set;
 mod devnet;
 mod error;
 pub mod failover;
 mod follower;
 mod frame_stream;
 mod governance;
-mod id_check;
+mod id_state;
+mod identity;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
 mod payment;
+mod payments;
 mod pool;
 mod proof_store;
 mod proof_verifier;
@@ -56,33 +57,26 @@ mod results;
 mod signing;
 mod slots;
 mod statement;
-mod statement_absences;
-mod submission_check;
 mod submit_request;
 mod submitter;
 mod tip;
 mod tls;
-mod unused_ids;
-mod use_search;
-mod uuid_search;
-mod verdict;
-mod window_check;
 
 pub use chain::{ChainEvidence, ChainVerifier};
 pub use client::{Client, Statistics};
 pub use config::{ClientConfig, Endpoint, TlsConfig};
+pub use delmora_types::api::compute_dated_deadline_ms;
+pub use delmora_types::make_dated_id;
 pub use devnet::{Devnet, fetch_genesis};
 pub use error::Error;
 pub use follower::BlockFollower;
 pub use governance::Activation;
-pub use id_check::{PROBE_RETRY_SLOTS, Renewal, compute_horizon_ms};
-pub use lookup::{Lookup, LookupKey};
-pub use payment::{Payment, PaymentResult};
+pub use identity::MigrationProgress;
+pub use payment::{LookupKey, Payment, PaymentSubject};
+pub use payments::Renewal;
 pub use proof_verifier::ProofVerifier;
-pub use resolution::{Finality, Resolution};
+pub use resolution::{Finality, Lookup, PaymentResult, PaymentStatus, Resolution};
 pub use signing::{
-    check_transfer, compute_dated_deadline_ms, compute_expiry_ms, sign_transfer, sign_transfers,
+    check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer, sign_transfers,
 };
 pub use statement::StatementFollower;
-pub use uuid_search::generate_transfer_id;
-pub use verdict::PaymentStatus;

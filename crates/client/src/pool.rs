@@ -1,28 +1,38 @@
-//! The validators of one client: connections, selection and failover of reads.
+//! The validators of one client: connections, their failures, and the selection for reads.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use delmora_types::{Header, Slot};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::attempts::Attempts;
-use crate::connection::{Connection, apply_timeout};
+use crate::connection::Connection;
 use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
-use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
+use crate::failover::timing::get_read_timeout;
 use crate::failover::{EndpointIndex, Failure, HOME};
-use crate::tip::Tip;
 use crate::tls::TlsClient;
 use crate::{ClientConfig, Error, ProofVerifier};
 
-/// How many validators [`Pool::read_from_several`] asks, and how many answers end its wait.
-const ASKED_COUNT: usize = 5;
-const ANSWER_COUNT: usize = 3;
+/// A slot that is proved to be decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Tip {
+    pub slot: Slot,
+    /// The timestamp of its block, or 0 if the proof has no header.
+    pub timestamp_ms: u64,
+}
+
+impl From<&Header> for Tip {
+    fn from(header: &Header) -> Self {
+        Self {
+            slot: header.slot,
+            timestamp_ms: header.timestamp_ms,
+        }
+    }
+}
 
 pub(crate) struct Pool {
     pub connections: Vec<Connection>,
@@ -190,10 +200,6 @@ impl Pool {
         (self.ranking.lock()).avoid_endpoint(self.created_at.elapsed(), endpoint);
     }
 
-    pub fn is_avoided(&self, endpoint: EndpointIndex) -> bool {
-        (self.ranking.lock()).is_avoided(self.created_at.elapsed(), endpoint)
-    }
-
     /// Returns the timeout of a request that takes at most `first_timeout` on a fast link. It leaves
     /// most of `read_timeout` to other validators.
     pub fn scale_timeout(&self, first_timeout: Duration) -> Duration {
@@ -209,88 +215,5 @@ impl Pool {
     pub fn lower_timeouts(&self, first_timeout: Duration, duration: Duration) {
         let factor = (2.0 * duration.div_duration_f64(first_timeout)).ceil() as u64;
         (self.doubling_count).fetch_min(factor.next_power_of_two().ilog2(), Ordering::Relaxed);
-    }
-
-    /// Runs `read` on several validators at once, and returns the first answers: at least one.
-    pub async fn read_from_several<T, F>(
-        &self,
-        read: impl Fn(EndpointIndex) -> F,
-    ) -> Result<Vec<T>, Error>
-    where
-        F: Future<Output = Result<T, RequestError>>,
-    {
-        self.read_concurrently(ASKED_COUNT, ANSWER_COUNT, read)
-            .await
-    }
-
-    /// Runs `read` on every validator at once, and returns all answers that arrive in time: at least one.
-    pub async fn read_from_all<T, F>(
-        &self,
-        read: impl Fn(EndpointIndex) -> F,
-    ) -> Result<Vec<T>, Error>
-    where
-        F: Future<Output = Result<T, RequestError>>,
-    {
-        self.read_concurrently(usize::MAX, usize::MAX, read).await
-    }
-
-    /// Runs `read` on `asked_count` validators at once, and returns the first 1 to `answer_count` answers.
-    pub async fn read_concurrently<T, F>(
-        &self,
-        asked_count: usize,
-        answer_count: usize,
-        read: impl Fn(EndpointIndex) -> F,
-    ) -> Result<Vec<T>, Error>
-    where
-        F: Future<Output = Result<T, RequestError>>,
-    {
-        let (read, mut attempts) = (&read, Attempts::start());
-        loop {
-            let first = attempts.select_endpoint(self);
-            let timeout = attempts.get_timeout(self, REQUEST_TIMEOUT);
-            let mut requests = FuturesUnordered::new();
-            for endpoint in std::iter::once(first)
-                .chain(self.list_alternatives(first))
-                .take(asked_count)
-            {
-                requests
-                    .push(async move { (endpoint, apply_timeout(timeout, read(endpoint)).await) });
-            }
-            let (mut answers, mut failures) = (Vec::new(), Vec::new());
-            while answers.len() < answer_count
-                && let Some((endpoint, result)) = requests.next().await
-            {
-                match result {
-                    Ok(answer) => answers.push(answer),
-                    Err(error) => failures.push((endpoint, error)),
-                }
-            }
-            if !answers.is_empty() {
-                return Ok(answers);
-            }
-            attempts.handle_failures(self, &failures).await?;
-        }
-    }
-
-    /// Runs `read` on one validator after another until it succeeds or `read_timeout` passes.
-    pub async fn read_with_failover<T, F>(
-        &self,
-        attempt_timeout: Duration,
-        read: impl Fn(EndpointIndex) -> F,
-    ) -> Result<(EndpointIndex, T), Error>
-    where
-        F: Future<Output = Result<T, RequestError>>,
-    {
-        let mut attempts = Attempts::start();
-        loop {
-            let (endpoint, sent_at) = (attempts.select_endpoint(self), Instant::now());
-            match apply_timeout(attempts.get_timeout(self, attempt_timeout), read(endpoint)).await {
-                Ok(value) => {
-                    self.lower_timeouts(attempt_timeout, sent_at.elapsed());
-                    return Ok((endpoint, value));
-                }
-                Err(error) => attempts.handle_failures(self, &[(endpoint, error)]).await?,
-            }
-        }
     }
 }

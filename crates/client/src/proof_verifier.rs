@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use delmora_types::api::{EvidenceVerifier, TransferResult, Verdict};
+use delmora_types::api::{EvidenceVerifier, TransferResult, TransferStatus, Verdict};
 use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, FinalizedBlock, Genesis,
-    GenesisVerifier, Hash, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer,
-    Verifier,
+    GenesisVerifier, Hash, MemberId, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof,
+    Transfer, Verifier,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Notify;
@@ -41,13 +41,17 @@ pub struct ProofVerifier {
     attested_roots: Mutex<BTreeMap<(Slot, Hash), bool>>,
     /// When a client last asked all its endpoints for configurations. It stays locked while one does.
     pub(crate) synchronized_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
-    /// The latest block timestamp at which a known configuration provably was in force.
-    pub(crate) confirmed_at_ms: std::sync::atomic::AtomicU64,
+    /// The first slot of protocol version 4, and the last configuration before it, if there is one.
+    switch: OnceLock<(Slot, Option<Configuration>)>,
 }
 
 impl ProofVerifier {
     /// Returns a verifier that trusts `genesis` and nothing else, and stores nothing. See [`Self::open`].
     pub fn new(genesis: Genesis) -> Self {
+        let switch = match genesis.get_protocol_version() >= 4 {
+            true => OnceLock::from((Slot(1), None)),
+            false => OnceLock::new(),
+        };
         Self {
             history: RwLock::new(Arc::new(ConfigurationHistory::new(&genesis))),
             proofs: Mutex::default(),
@@ -60,7 +64,7 @@ impl ProofVerifier {
             unconfirmed_hashes: None,
             attested_roots: Mutex::default(),
             synchronized_at: Default::default(),
-            confirmed_at_ms: Default::default(),
+            switch,
         }
     }
 
@@ -98,6 +102,7 @@ impl ProofVerifier {
             history: RwLock::new(self.history.read().pin_validator_set().into()),
             proofs: Mutex::new(proofs.clone()),
             unconfirmed_hashes: Some(Mutex::default()),
+            switch: self.switch.clone(),
             ..Self::new(self.genesis.clone())
         }
     }
@@ -146,11 +151,19 @@ impl ProofVerifier {
         let last_slot = known.last().map(|last| last.amendment.first_slot);
         let new_proofs =
             (proofs.iter()).skip_while(|proof| Some(proof.amendment.first_slot) <= last_slot);
-        let mut history = self.get_history();
+        let (mut history, mut switch) = (self.get_history(), None);
         for proof in new_proofs.clone() {
+            let previous = history.get_latest().clone();
             Arc::make_mut(&mut history).append_proof(proof)?;
+            let latest = history.get_latest();
+            if previous.get_protocol_version() < 4 && latest.get_protocol_version() >= 4 {
+                switch = Some((latest.get_first_slot(), Some(previous)));
+            }
         }
         history.check_trusted_number()?;
+        if let Some(switch) = switch {
+            self.switch.get_or_init(|| switch);
+        }
         if new_proofs.clone().next().is_some() {
             known.extend(new_proofs.cloned());
             self.set_history(history);
@@ -228,6 +241,13 @@ impl ProofVerifier {
     /// Returns the latest proved configuration.
     pub fn get_configuration(&self) -> Configuration {
         self.history.read().get_latest().clone()
+    }
+
+    /// Returns whether `member` provably joined under protocol version 4, so that it has no older history.
+    pub(crate) fn has_joined_after_switch(&self, member: MemberId) -> bool {
+        (self.switch.get()).is_some_and(|(_, previous)| {
+            (previous.iter()).all(|previous| previous.find_member(member).is_none())
+        })
     }
 
     /// Returns whether verified slots show that a later configuration has its proof by now.
@@ -341,7 +361,17 @@ impl ProofVerifier {
         if let Some(receipt) = &mut result.receipt {
             self.accept_slot_proof(&mut receipt.slot_proof)?;
         }
-        result.verify_claim(claim, submitted.map(Transfer::as_ref), self)
+        let submitted = submitted.map(Transfer::as_ref);
+        match result.verify_claim(claim, submitted, self) {
+            // Release 0.4.0 serves `f + 1` attestations. They prove nothing (T1), and show no fault either.
+            Err(error @ Error::NoQuorum { .. }) if result.absence.is_some() => {
+                (result.absence, result.is_whole_id) = (None, false);
+                result.status = TransferStatus::Indeterminate;
+                result.reason = Some(format!("it states the expiry, but {error}"));
+                result.verify_claim(claim, submitted, self)
+            }
+            verdict => verdict,
+        }
     }
 
     /// Returns a verified proof of `slot`, once the cache has one.
@@ -361,7 +391,12 @@ impl ProofVerifier {
     }
 
     /// Returns why the latest proved configuration does not admit `transfer` (S2), or `None` if it does.
-    pub(crate) fn find_rejection_reason(&self, transfer: &Transfer) -> Option<String> {
+    /// Its signature is checked only if `is_signed`.
+    pub(crate) fn find_rejection_reason(
+        &self,
+        transfer: &Transfer,
+        is_signed: bool,
+    ) -> Option<String> {
         let (transfer, history) = (transfer.as_ref(), self.get_history());
         let verifier = history.get_verifier(Slot(u64::MAX));
         let configuration = verifier.get_configuration();
@@ -373,7 +408,7 @@ impl ProofVerifier {
             (None, _) => format!("debtor_member {debtor} does not exist"),
             (_, None) => format!("creditor_member {creditor} does not exist"),
             (Some(info), _) if info.is_suspended => format!("debtor_member {debtor} is suspended"),
-            _ if verifier.verify_batch(&[], &[transfer]) => return None,
+            _ if !is_signed || verifier.verify_batch(&[], &[transfer]) => return None,
             _ => format!("the signature is not by the key of debtor_member {debtor}"),
         };
         Some(format!(
@@ -387,6 +422,10 @@ impl ProofVerifier {
 impl EvidenceVerifier for ProofVerifier {
     fn get_parameters(&self) -> Parameters {
         self.history.read().get_parameters()
+    }
+
+    fn get_switch_slot(&self) -> Option<Slot> {
+        self.switch.get().map(|(slot, _)| *slot)
     }
 
     fn get_highest_max_block_bytes(&self) -> usize {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainProof, Header, Slot};
+use delmora_types::{ChainProof, Slot};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
@@ -16,25 +16,8 @@ use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
-use crate::pool::Pool;
+use crate::pool::{Pool, Tip};
 use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
-
-/// A slot that is proved to be decided.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Tip {
-    pub slot: Slot,
-    /// The timestamp of its block, or 0 if the proof has no header.
-    pub timestamp_ms: u64,
-}
-
-impl From<&Header> for Tip {
-    fn from(header: &Header) -> Self {
-        Self {
-            slot: header.slot,
-            timestamp_ms: header.timestamp_ms,
-        }
-    }
-}
 
 /// Returns the finalized slot that `endpoint` states and proves.
 async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, RequestError> {

@@ -1,83 +1,55 @@
 """Where a program finds genesis, validators and member keys: a devnet or a bank's config file."""
 
-import json
-import os
-import ssl
-import tomllib
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
+from . import _native
+from ._native import SignedTransfer
+from .async_client import AsyncClient, TlsFiles
 from .client import Client
+from .errors import MembershipError, UnavailableError
 from .genesis import Genesis
-from .history import load_configurations, trust_configuration
-from .pool import UnavailableError
-from .transfer import MembershipError, SignedTransfer, Transfer, sign_transfers
+from .transfer import Transfer, sign_transfers
+
+AnyClient = TypeVar("AnyClient", Client, AsyncClient)
 
 CONFIGURATION_TIMEOUT_S = 5
-CONFIG_FIELDS = {"genesis_file", "key_file", "endpoints", "tls", "state_directory", "trusted_configuration"}
-
-
-def get_default_state_directory() -> Path:
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state", "delmora")
-
-
-def read_secret_file(path: Path) -> bytes:
-    """Raise PermissionError if users outside the owner's group may read `path`. Windows has no such mode."""
-    mode = path.stat().st_mode & 0o777
-    if os.name == "posix" and mode & 0o004:
-        raise PermissionError(f"{path}: mode {mode:04o} lets every user read a secret key; expected 0600")
-    return path.read_bytes()
 
 
 @dataclass(frozen=True)
 class Network:
-    """`secret_keys` holds the 32-byte Ed25519 seeds by member."""
+    """`secret_keys` holds the 32-byte Ed25519 seeds by member, and `validator_indexes` the validator of each URL."""
 
     genesis: Genesis
     urls: list[str]
-    tls: ssl.SSLContext | None = None
+    tls: TlsFiles | None = None
     secret_keys: dict[int, bytes] = field(default_factory=dict, repr=False)
+    validator_indexes: dict[str, int] = field(default_factory=dict)
 
     @classmethod
     def load_devnet(cls, directory: str | PathLike[str] = "devnet") -> Self:
         """Read the directory of a running `delmora devnet`."""
-        devnet = json.loads(Path(directory, "devnet.json").read_bytes())
-        return cls(
-            load_configurations(Genesis.load(Path(directory, "genesis.json")), Path(directory, "client-state")),
-            [validator["api_url"] for validator in devnet["validators"]],
-            secret_keys={member["id"]: bytes.fromhex(member["secret_key"]) for member in devnet["members"]},
-        )
+        # Unlike the native module, this raises FileNotFoundError.
+        Path(directory, "devnet.json").stat()
+        return cls._from_fields(_native.load_devnet(Path(directory).absolute()))
 
     @classmethod
     def load_config_file(cls, path: str | PathLike[str]) -> Self:
         """Read the TOML file that the `delmora` commands take as --config."""
-        config, directory = tomllib.loads(Path(path).read_text("utf-8-sig")), Path(path).parent
-        if unknown_names := config.keys() - CONFIG_FIELDS:
-            raise ValueError(f"{path}: unknown fields {sorted(unknown_names)}")
-        try:
-            endpoints, tls, secret_keys = config["endpoints"], None, {}
-            # A repeated validator would count twice towards f + 1.
-            if len({endpoint["validator"] for endpoint in endpoints}) < len(endpoints):
-                raise ValueError(f"{path}: a validator is listed twice in endpoints")
-            if files := config.get("tls"):
-                tls = ssl.create_default_context(cafile=directory / files["ca_file"])
-                tls.load_cert_chain(directory / files["certificate_file"], directory / files["key_file"])
-            if "key_file" in config:
-                key = json.loads(read_secret_file(directory / config["key_file"]))
-                secret_keys[key["id"]] = bytes.fromhex(key["secret_key"])
-            genesis = Genesis.load(directory / config["genesis_file"])
-            load_configurations(genesis, directory / (config.get("state_directory") or get_default_state_directory()))
-            if trusted := config.get("trusted_configuration"):
-                trust_configuration(genesis, trusted["number"], trusted["hash"])
-            return cls(genesis, [endpoint["url"] for endpoint in endpoints], tls, secret_keys)
-        except KeyError as error:
-            raise ValueError(f"{path} or its key_file lacks the field {error}") from error
+        return cls._from_fields(_native.load_config_file(Path(path).absolute()))
+
+    @classmethod
+    def _from_fields(cls, fields: "_native._NetworkFields") -> Self:
+        genesis_arguments, endpoints, tls_paths, secret_keys = fields
+        urls, indexes = [url for _, url in endpoints], {url: index for index, url in endpoints}
+        return cls(Genesis(*genesis_arguments), urls, TlsFiles(*tls_paths) if tls_paths else None, secret_keys, indexes)
 
     def sign_transfer(self, transfer: Transfer) -> SignedTransfer:
+        """Like `sign_transfers`, with a signature of its own."""
         return self.sign_transfers([transfer])[0]
 
     def sign_transfers(self, transfers: Iterable[Transfer]) -> list[SignedTransfer]:
@@ -90,4 +62,19 @@ class Network:
         return sign_transfers(self.genesis, transfers, self.secret_keys)
 
     def create_client(self, *, timeout_s: float = 60) -> Client:
-        return Client(self.genesis, self.urls, tls=self.tls, timeout_s=timeout_s)
+        """Return a blocking client that has `secret_keys`."""
+        return self._create_client(Client, timeout_s)
+
+    def create_async_client(self, *, timeout_s: float = 60) -> AsyncClient:
+        """Return a client for asyncio that has `secret_keys`."""
+        return self._create_client(AsyncClient, timeout_s)
+
+    def _create_client(self, client_class: type[AnyClient], timeout_s: float) -> AnyClient:
+        return client_class(
+            self.genesis,
+            self.urls,
+            tls=self.tls,
+            timeout_s=timeout_s,
+            secret_keys=self.secret_keys,
+            validator_indexes=self.validator_indexes,
+        )

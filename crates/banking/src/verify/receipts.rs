@@ -7,14 +7,24 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
+<<<<<<< HEAD
 use delmora_types::{Fingerprints, Hash, Slot, Transfer};
+=======
+use delmora_types::{Fingerprints, GenesisVerifier, Hash, Marker, Slot, Transfer, Verifier};
+>>>>>>> integration
 
 use super::live::{SavedSlot, find_void_slots};
 use crate::amount::Totals;
 use crate::export::{ExportFormat, write_csv_rows};
 use crate::network::Network;
+<<<<<<< HEAD
 use crate::receipt_file::{LineVerifier, iter_complete_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
+=======
+use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
+use crate::results::MAX_LISTED_ROW_COUNT;
+use crate::row_result::{describe_content, describe_key};
+>>>>>>> integration
 
 type Fingerprint = [u8; 16];
 
@@ -23,6 +33,8 @@ type Fingerprint = [u8; 16];
 pub struct ReceiptReport {
     /// The number of distinct payments that are proved to have taken effect.
     pub transfer_count: u64,
+    /// The number of distinct markers, such as cancellations. They are in no total or listing.
+    pub marker_count: u64,
     /// The number of receipts that repeat one of them.
     pub repeat_count: u64,
     /// The number of void receipts, each of which has a valid replacement.
@@ -31,7 +43,7 @@ pub struct ReceiptReport {
     pub inclusion_only_count: usize,
     /// The sum of the distinct payments.
     pub totals: Totals,
-    /// Descriptions of the first payments.
+    /// Descriptions of the first payments and markers.
     pub details: Vec<String>,
 }
 
@@ -120,6 +132,20 @@ fn build_report(
             continue;
         }
         file.included.remove(&payment.fingerprints.1);
+        if let Some(marker) = transfer.get_marker() {
+            report.marker_count += 1;
+            if report.details.len() < MAX_LISTED_ROW_COUNT {
+                let content = match marker {
+                    Marker::Cancel => "cancelled".into(),
+                    _ => describe_content(transfer),
+                };
+                report.details.push(format!(
+                    "{} in slot {slot}: {content}",
+                    describe_key(transfer.get_key())
+                ));
+            }
+            continue;
+        }
         report.transfer_count += 1;
         report.totals.add_transfer(transfer);
         if report.details.len() < MAX_LISTED_ROW_COUNT {

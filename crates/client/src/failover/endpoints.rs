@@ -10,9 +10,9 @@ use super::message::{Action, EndpointIndex, Failure, Request, RequestId, Respons
 use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
-    COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE,
-    MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, RECOVERY_PERIOD, REGION_PENALTY, REQUEST_TIMEOUT,
-    RETRY_BACKOFF, SLOT_TOLERANCE, TRIAL_BACKOFF, estimate_response_time, get_link_delay,
+    CANARY_BACKOFF, COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR,
+    MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, RECOVERY_PERIOD, REGION_PENALTY,
+    REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE, estimate_response_time, get_link_delay,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -37,8 +37,8 @@ pub(super) struct EndpointState {
     /// `None` until a status request was answered on an open connection.
     pub response_time: Option<Duration>,
     /// It answered without resolving transfers, so only a receipt shows that it has recovered.
-    pub needs_trial: bool,
-    pub trial_backoff: Backoff,
+    pub needs_canary: bool,
+    pub canary_backoff: Backoff,
     /// A leaky bucket of the faults that delayed transfers.
     pub fault_score: Duration,
     /// Delays the next probe after one that failed.
@@ -89,8 +89,8 @@ impl Endpoints {
             connected_at: Time::ZERO,
             is_current: false,
             response_time: None,
-            needs_trial: false,
-            trial_backoff: TRIAL_BACKOFF,
+            needs_canary: false,
+            canary_backoff: CANARY_BACKOFF,
             fault_score: Duration::ZERO,
             probe_backoff: RETRY_BACKOFF,
             is_unauthorized: false,
@@ -132,7 +132,7 @@ impl Endpoints {
         let state = &mut self.states[endpoint];
         (state.answered_at, state.is_current) = (None, false);
         state.is_unauthorized = failure == Failure::Unauthorized;
-        state.needs_trial |= failure == Failure::Invalid;
+        state.needs_canary |= failure == Failure::Invalid;
         self.ranking.failure_times[endpoint] = Some(now);
     }
 
@@ -143,7 +143,7 @@ impl Endpoints {
 
     /// Avoids `endpoint`, which answers but has not finalized a transfer in time.
     pub fn suspect_endpoint(&mut self, now: Time, endpoint: EndpointIndex) {
-        self.states[endpoint].needs_trial = true;
+        self.states[endpoint].needs_canary = true;
         self.avoid_endpoint(now, endpoint);
     }
 
@@ -176,8 +176,8 @@ impl Endpoints {
     pub fn get_penalty(&self, now: Time, candidate: EndpointIndex) -> Duration {
         let (state, regions) = (&self.states[candidate], &self.ranking.regions);
         let is_region_suspected = (self.states.iter().zip(regions))
-            .any(|(other, region)| other.needs_trial && *region == regions[candidate]);
-        if state.needs_trial || self.ranking.is_avoided(now, candidate) || !state.is_current {
+            .any(|(other, region)| other.needs_canary && *region == regions[candidate]);
+        if state.needs_canary || self.ranking.is_avoided(now, candidate) || !state.is_current {
             FAILURE_PENALTY
         } else if is_region_suspected {
             REGION_PENALTY
@@ -329,7 +329,7 @@ impl Endpoints {
                 state.is_current = slot >= self.proved_slot.saturating_sub(SLOT_TOLERANCE);
                 // A current answer to the probe that caused a failover shows a lost packet, not a failure.
                 let failed_at = self.ranking.failure_times[probe.endpoint];
-                if state.is_current && !state.needs_trial && failed_at > Some(probe.sent_at) {
+                if state.is_current && !state.needs_canary && failed_at > Some(probe.sent_at) {
                     self.ranking.avoidances[probe.endpoint].reset_delay();
                 }
                 return;

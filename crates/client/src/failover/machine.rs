@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::backlog::{Backlog, MAX_REQUEST_TRANSFER_COUNT, Referral, Role, Submission};
 use super::backoff::Backoff;
 use super::message::{
-    AbandonReason, Action, Answer, Counters, EndpointIndex, Failure, HOME, RequestId, Response,
-    Time, TransferId,
+    AbandonReason, Action, Counters, EndpointIndex, Failure, HOME, RequestId, Response, Time,
+    TransferId, TransferResponse,
 };
 use super::outbox::Outbox;
 use super::selector::Selector;
@@ -152,7 +152,7 @@ impl Failover {
                         self.schedule
                             .update_times(submission.due_at, &seal_schedule);
                     }
-                    if answers.contains(&Answer::Overloaded) {
+                    if answers.contains(&TransferResponse::Overloaded) {
                         self.start_overload_delay(
                             submission.due_at,
                             retry_after.unwrap_or_default(),
@@ -181,35 +181,40 @@ impl Failover {
     fn handle_answers(
         &mut self,
         submission: Submission,
-        answers: &[Answer],
+        answers: &[TransferResponse],
     ) -> Vec<(usize, TransferId)> {
         let (now, endpoint) = (self.outbox.now, submission.endpoint);
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
         let (mut first_attempt_at, longest_wait) = (None, self.get_longest_wait());
         for (index, &id) in submission.transfers.iter().enumerate() {
-            let answer = answers.get(index).copied().unwrap_or(Answer::Pending);
-            if let Answer::Finalized(slot) = answer {
+            let answer = answers
+                .get(index)
+                .copied()
+                .unwrap_or(TransferResponse::Pending);
+            if let TransferResponse::Finalized(slot) = answer {
                 receipt_slot = receipt_slot.max(Some(slot));
             }
-            overloaded_count += u64::from(answer == Answer::Overloaded);
+            overloaded_count += u64::from(answer == TransferResponse::Overloaded);
             match answer {
                 _ if !self.backlog.is_unresolved(&submission, id) => {}
-                Answer::Finalized(_) | Answer::Refused => {
+                TransferResponse::Finalized(_) | TransferResponse::Refused => {
                     first_attempt_at =
                         first_attempt_at.or_else(|| self.backlog.get_first_attempt_time(id));
                     self.backlog
                         .resolve_transfer(now, id, submission.due_at, longest_wait);
                     resolved.push((index, id));
                 }
-                Answer::Declined if matches!(submission.role, Role::Active { .. }) => {
+                TransferResponse::Declined if matches!(submission.role, Role::Active { .. }) => {
                     declined.push(id)
                 }
-                Answer::Overloaded if matches!(submission.role, Role::Active { .. }) => {
+                TransferResponse::Overloaded if matches!(submission.role, Role::Active { .. }) => {
                     self.backlog.record_overload(now, id);
                     unresolved.push(id);
                 }
-                Answer::Declined | Answer::Pending | Answer::Overloaded => unresolved.push(id),
+                TransferResponse::Declined
+                | TransferResponse::Pending
+                | TransferResponse::Overloaded => unresolved.push(id),
             }
         }
         self.outbox.counters.overloaded_transfer_count += overloaded_count;
@@ -252,10 +257,10 @@ impl Failover {
                     (self.backlog).refer_transfers(declined, referral, &mut self.outbox);
                 }
             }
-            Role::Trial { queued_at, .. } if has_new_receipt => {
+            Role::Canary { queued_at, .. } if has_new_receipt => {
                 if self
                     .selector
-                    .record_trial(now, endpoint, queued_at, longest_wait)
+                    .record_canary(now, endpoint, queued_at, longest_wait)
                 {
                     self.leave_working_route(HOME);
                 }
@@ -264,7 +269,7 @@ impl Failover {
             Role::Copy if receipt_slot > Some(submission.known_slot.next()) => {
                 self.leave_slow_route(endpoint);
             }
-            Role::Trial { .. } if !unresolved.is_empty() => {
+            Role::Canary { .. } if !unresolved.is_empty() => {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
                 self.backlog
                     .resubmit_transfers(&unresolved, &mut self.outbox);
@@ -272,7 +277,7 @@ impl Failover {
             // A poll that has expired is renewed, since the budget has not permitted a resubmission.
             Role::Draining { .. }
                 if !unresolved.is_empty()
-                    && answers.contains(&Answer::Pending)
+                    && answers.contains(&TransferResponse::Pending)
                     && now >= submission.due_at + POLL_TIMEOUT =>
             {
                 (self.expired_polls).push((endpoint, unresolved, submission.role));
@@ -288,7 +293,7 @@ impl Failover {
                 referral.missing_answer_count -= usize::from(!answers.is_empty());
                 (self.backlog).refer_transfers(unresolved, referral, &mut self.outbox);
             }
-            Role::Trial { .. } | Role::Copy | Role::Redundant => {}
+            Role::Canary { .. } | Role::Copy | Role::Redundant => {}
         }
         resolved
     }
@@ -322,7 +327,7 @@ impl Failover {
         }
         if self.backlog.is_empty()
             && self.selector.is_home_recovered(now)
-            && !self.selector.endpoints.states[HOME].needs_trial
+            && !self.selector.endpoints.states[HOME].needs_canary
         {
             self.selector.start_route(now, HOME);
             self.drain_route(|_| now);
@@ -427,14 +432,14 @@ impl Failover {
                 (self.get_longest_wait()).min(now.saturating_sub(self.backlog.finalized_since));
             if self.backlog.is_next_transfer_new()
                 && let Some(endpoint) =
-                    (self.selector).start_trial(now, wait, self.backlog.open_bytes)
+                    (self.selector).start_canary(now, wait, self.backlog.open_bytes)
             {
                 // The active validator is not responsible for this transfer before `resend_at`.
                 let queued_at = self.backlog.find_sendable_time().unwrap_or(now);
                 let queued_at = queued_at.max(now.saturating_sub(slot_interval));
                 let resend_at = queued_at + self.selector.get_stall_timeout();
                 let transfers = self.backlog.take_queued(1, resend_at);
-                let role = Role::Trial {
+                let role = Role::Canary {
                     resend_at,
                     queued_at,
                 };

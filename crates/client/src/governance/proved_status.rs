@@ -8,12 +8,12 @@ use futures_util::future::select_ok;
 use http::StatusCode;
 use tokio::time::{sleep, timeout};
 
-use super::POLL_INTERVAL;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::pool::Pool;
 use crate::slots::request_slot_proof;
 
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest wait for a current proof on a fast link, since none exists in a halt.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -1,7 +1,6 @@
 //! No listed validator holds a read or a stream.
 
 use delmora_client::Lookup;
-use delmora_client::mock::Behavior;
 use delmora_types::Slot;
 use tokio::time::timeout;
 
@@ -114,7 +113,7 @@ async fn a_lookup_of_a_past_deadline_waits_for_the_only_current_validator() {
         network.set_behavior(1, Behavior::Honest);
     };
     let (lookup, ()) = tokio::join!(client.look_up_transfer(&expired), answer_late);
-    assert_eq!(lookup, Ok(Lookup::Expired));
+    assert_eq!(lookup, Ok(Lookup::Expired { is_final: false }));
 }
 
 /// Returns a client that lists a lagging validator, and a current one that exceeds the first timeout.
@@ -157,7 +156,7 @@ async fn a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator() {
         matches!(
             lookups[..],
             [
-                Lookup::Expired,
+                Lookup::Expired { is_final: false },
                 Lookup::Finalized { .. } | Lookup::OtherUse { .. }
             ]
         ),

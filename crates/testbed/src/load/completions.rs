@@ -96,8 +96,10 @@ impl SentTransfer {
                 receipt = Some((finality.slot.0, finality.block_hash.into()));
                 Verdict::Finalized(finality.slot.0)
             }
-            Ok(Resolution::Conflict(_) | Resolution::Duplicate(_)) => Verdict::Conflict,
-            Ok(Resolution::Expired) => Verdict::Expired,
+            Ok(Resolution::Conflict(_) | Resolution::Duplicate(_) | Resolution::Cancelled(_)) => {
+                Verdict::Conflict
+            }
+            Ok(Resolution::Expired { .. }) => Verdict::Expired,
             Err(Error::InvalidTransfer(_)) => Verdict::Denied,
             Err(Error::QueueFull { .. }) => Verdict::Refused,
             Err(_) => Verdict::Unknown,

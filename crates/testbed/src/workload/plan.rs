@@ -1,7 +1,6 @@
 //! The offered load: rates, bank shares, transfer sizes and the deterministic arrival schedule.
 
 use anyhow::{Result, ensure};
-use delmora_client::failover::FailoverStrategy;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -65,8 +64,9 @@ pub struct Workload {
     pub shared_home: Option<SharedHome>,
     /// Number of validators that each bank knows.
     pub known_validators: usize,
-    /// How the banks' clients handle the onset of a failure.
-    pub failover_strategy: FailoverStrategy,
+    /// Ignored. The saved histories of release 0.4.0 have it.
+    #[serde(skip_serializing)]
+    pub failover_strategy: Option<String>,
     /// After each such period without a result, the bank itself sends a transfer to one more of its validators.
     pub resend_after_ms: Option<u64>,
     /// At this interval, each bank looks up transfers that have been without a result for as long.
@@ -103,7 +103,7 @@ impl Default for Workload {
             shared_home: None,
             follow_statements: false,
             known_validators: 3,
-            failover_strategy: FailoverStrategy::default(),
+            failover_strategy: None,
             resend_after_ms: None,
             poll_interval_ms: None,
             conflict_percent: 0.0,

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use super::TransferResult;
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, Configuration, Error, IndexEntry, Outcome, Parameters,
-    Receipt, Result, SlotProof, Transfer, TransferKey, TransferRef, Verifier,
+    AbsenceCertificate, AbsenceClaim, Configuration, Error, IdKind, IndexEntry, Marker, Outcome,
+    Parameters, Receipt, Result, Slot, SlotProof, Transfer, TransferKey, TransferRef, Verifier,
 };
 
 /// Verifies the signatures of proofs. An implementation may cache its results.
@@ -17,6 +17,11 @@ pub trait EvidenceVerifier {
     /// The highest `max_block_bytes` of any known configuration, which bounds the blocks of any slot.
     fn get_highest_max_block_bytes(&self) -> usize {
         self.get_parameters().max_block_bytes
+    }
+
+    /// A slot from which on protocol version 4 is in force, if one is known.
+    fn get_switch_slot(&self) -> Option<Slot> {
+        None
     }
 
     /// See [`SlotProof::verify`].
@@ -31,6 +36,10 @@ impl EvidenceVerifier for (&Configuration, &dyn Verifier) {
         self.0.get_parameters().clone()
     }
 
+    fn get_switch_slot(&self) -> Option<Slot> {
+        (self.0.get_protocol_version() >= 4).then(|| self.0.get_first_slot())
+    }
+
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
         proof.verify(self.0, self.1)
     }
@@ -43,21 +52,121 @@ impl EvidenceVerifier for (&Configuration, &dyn Verifier) {
 /// A proved answer about one signed transfer. No later block contradicts it (P6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It took effect in the slot of `receipt`, or its content did with the same deadline or with
-    /// an `expires_at_ms` of 0.
+    /// Its content took effect in the slot of `receipt`, under this or another attempt's deadline.
     Finalized,
-    /// Its content took effect under the other deadline in `transfer`, and it never will.
+    /// Equal content took effect under the other deadline in `transfer`, before this attempt's date.
+    /// This attempt never will.
     Duplicate,
-    /// A block skipped it as a repeat. It cannot take effect any more, but may have done so before.
+    /// A block skipped it as a repeat of a body that precedes protocol version 4. It cannot take effect
+    /// any more, but may have done so before.
     Skipped,
-    /// The other body in `transfer` took effect with its key, and it never will.
+    /// The other body in `transfer` used its id, and it never will.
     Conflict,
-    /// It never took effect and never will.
-    Expired,
+    /// The cancel marker in `transfer` used its id.
+    Cancelled,
+    /// This attempt never took effect and never will.
+    Expired {
+        /// Whether the id is dated and its range has ended, so that no other attempt does either.
+        is_final: bool,
+    },
+}
+
+/// Returns the deadline of an attempt that is dated `date_ms`.
+pub fn compute_dated_deadline_ms(date_ms: u64, parameters: &Parameters) -> u64 {
+    date_ms.saturating_add(compute_validity_ms(parameters))
+}
+
+/// Returns the date of an attempt with this nonzero `expires_at_ms`: the inverse of [`compute_dated_deadline_ms`].
+pub fn compute_implied_date_ms(expires_at_ms: u64, parameters: &Parameters) -> u64 {
+    expires_at_ms.saturating_sub(compute_validity_ms(parameters))
+}
+
+fn compute_validity_ms(parameters: &Parameters) -> u64 {
+    // An eighth of the window remains for a clock that runs ahead of the chain.
+    let window_ms = parameters.get_deduplication_window_ms();
+    window_ms - window_ms / 8
+}
+
+/// A body that used an id, as it compares with one payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IdUse {
+    /// Whether it is a cancel marker.
+    pub is_cancellation: bool,
+    /// Whether it differs from the payment at most in its deadline.
+    pub has_same_content: bool,
+    /// Its `expires_at_ms`.
+    pub expires_at_ms: u64,
+    /// The timestamp of its block.
+    pub timestamp_ms: u64,
+}
+
+impl IdUse {
+    /// Compares `applied` with `content`. Without `content`, every transfer that is no marker matches.
+    pub fn new(
+        applied: TransferRef<'_>,
+        timestamp_ms: u64,
+        content: Option<TransferRef<'_>>,
+    ) -> Self {
+        Self {
+            is_cancellation: applied.get_marker() == Some(Marker::Cancel),
+            has_same_content: content.map_or(!applied.is_marker(), |content| {
+                applied.is_same_payment(content)
+            }),
+            expires_at_ms: applied.get_expires_at_ms(),
+            timestamp_ms,
+        }
+    }
+
+    /// Returns what this use means for the payment of `claim`, provided that the id has no other use
+    /// (I3). `first_date_ms` is the payment's earliest date; by default, the one that its deadline implies.
+    pub fn classify_payment(
+        &self,
+        claim: AbsenceClaim,
+        first_date_ms: Option<u64>,
+        parameters: &Parameters,
+    ) -> Verdict {
+        if self.is_cancellation {
+            return Verdict::Cancelled;
+        }
+        if !self.has_same_content {
+            return Verdict::Conflict;
+        }
+        // A dated id names its own date, and a reserved one is derived for one purpose.
+        if self.expires_at_ms == claim.expires_at_ms || claim.key.get_kind() != IdKind::Permanent {
+            return Verdict::Finalized;
+        }
+        let date_ms = first_date_ms.or_else(|| {
+            (![0, AbsenceClaim::UNKNOWN_EXPIRY].contains(&claim.expires_at_ms))
+                .then(|| compute_implied_date_ms(claim.expires_at_ms, parameters))
+        });
+        // If the signer's clock is ahead, the attempt of a date is stamped before that date.
+        let precedes_date = |date_ms| {
+            self.timestamp_ms < date_ms
+                && self.expires_at_ms != compute_dated_deadline_ms(date_ms, parameters)
+        };
+        match date_ms.is_some_and(precedes_date) {
+            true => Verdict::Duplicate,
+            false => Verdict::Finalized,
+        }
+    }
 }
 
 impl Receipt {
-    /// Returns the deadlines with which no other body of `key`, this receipt's key, takes effect (R7).
+    /// Returns whether `applied`, which this receipt proves, is the only body that ever uses its id.
+    /// Protocol versions 2 and 3 forget an id, so their receipts do not show that.
+    pub fn proves_only_use(
+        &self,
+        applied: TransferRef<'_>,
+        verifier: &dyn EvidenceVerifier,
+    ) -> bool {
+        let switch_slot = verifier.get_switch_slot();
+        switch_slot.is_some_and(|slot| slot <= self.header.slot)
+            || applied.is_marker()
+            || self.get_commitment().is_none()
+    }
+
+    /// Returns the deadlines with which no other body of `key`, this receipt's key, takes effect
+    /// under the rules before protocol version 4 (R7).
     pub fn get_excluded_deadlines_ms(
         &self,
         key: TransferKey,
@@ -124,9 +233,8 @@ impl TransferResult {
         self.verify_claim(submitted.into(), Some(submitted), verifier)
     }
 
-    /// Like [`Self::verify`], for a submission or a lookup of `claim`. Without `submitted`,
-    /// [`Verdict::Finalized`] is about the body in `transfer`, whose content and deadline the caller
-    /// compares.
+    /// Like [`Self::verify`], for a submission or a lookup of `claim`. Without `submitted`, any content
+    /// matches, so the caller compares the body in `transfer`.
     pub fn verify_claim(
         &self,
         claim: AbsenceClaim,
@@ -134,9 +242,7 @@ impl TransferResult {
         verifier: &dyn EvidenceVerifier,
     ) -> Result<Option<Verdict>> {
         let Some(receipt) = &self.receipt else {
-            return Ok(self
-                .verify_absence(claim, verifier)?
-                .then_some(Verdict::Expired));
+            return self.verify_absence(claim, verifier);
         };
         let applied = (self.transfer.as_ref().map(Transfer::as_ref).or(submitted))
             .ok_or_else(|| Error::reject_field("transfer", "it is missing beside its receipt"))?;
@@ -148,67 +254,59 @@ impl TransferResult {
         receipt.verify_inclusion(applied)?;
         verifier.verify_slot_proof(receipt)?;
         let parameters = &verifier.get_parameters();
-        // A key can take effect again after its retention, so `claim` may be the earlier or the
-        // later of two applied bodies.
-        let is_decided = receipt.decides_claim(applied, claim, parameters);
-        if !is_decided && self.verify_absence(claim, verifier)? {
-            return Ok(Some(Verdict::Expired));
+        let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted)
+            .classify_payment(claim, None, parameters);
+        if verdict == Verdict::Finalized
+            || receipt.proves_only_use(applied, verifier)
+            || receipt.decides_claim(applied, claim, parameters)
+        {
+            return Ok(Some(verdict));
         }
-        let Some(submitted) = submitted else {
-            let is_undated = claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY;
-            return Ok((is_decided || is_undated).then_some(Verdict::Finalized));
-        };
-        let repeat_outcome = match is_decided {
-            true => None,
-            false => self.verify_repeat(submitted, verifier)?,
-        };
-        if !applied.is_same_payment(submitted) {
-            let is_proved = is_decided || repeat_outcome == Some(Outcome::Conflict);
-            return Ok(is_proved.then_some(Verdict::Conflict));
+        // The id may have taken effect again outside the retention, so `claim` may be another applied body.
+        if let Some(expired) = self.verify_absence(claim, verifier)? {
+            return Ok(Some(expired));
         }
-        if !is_decided && repeat_outcome.is_none() {
-            return Ok(None);
-        }
-        let expires_at_ms = applied.get_expires_at_ms();
-        if expires_at_ms == 0 || Some(expires_at_ms) == claim.get_deadline_ms(parameters) {
-            return Ok(Some(Verdict::Finalized));
-        }
-        // The replay of a paid body is skipped too, so the skip must be due to the entry of `receipt`.
-        let is_skipped_for_applied = self.repeat_receipt.as_ref().is_some_and(|repeat| {
-            let excluded_ms = receipt.get_excluded_deadlines_ms(claim.key, parameters);
-            repeat.header.slot >= receipt.header.slot
-                && repeat.header.timestamp_ms <= *excluded_ms.end()
-        });
-        Ok(Some(match is_decided || is_skipped_for_applied {
-            true => Verdict::Duplicate,
-            false => Verdict::Skipped,
-        }))
-    }
-
-    fn verify_absence(&self, claim: AbsenceClaim, verifier: &dyn EvidenceVerifier) -> Result<bool> {
-        // A certificate of an unknown expiry is not about the caller's body.
-        match &self.absence {
-            Some(absence) if claim.expires_at_ms != AbsenceClaim::UNKNOWN_EXPIRY => {
-                verifier.verify_absence(&claim, absence).map(|()| true)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    fn verify_repeat(
-        &self,
-        submitted: TransferRef<'_>,
-        verifier: &dyn EvidenceVerifier,
-    ) -> Result<Option<Outcome>> {
-        let Some(receipt) = &self.repeat_receipt else {
+        let (Some(repeat), Some(submitted)) = (&self.repeat_receipt, submitted) else {
             return Ok(None);
         };
-        let outcome = receipt.find_outcome(submitted)?;
+        let outcome = repeat.find_outcome(submitted)?;
         ensure!(
             outcome.is_repeat(),
             "repeat_receipt",
             "expected the outcome Duplicate or Conflict, found {outcome:?}"
         );
-        verifier.verify_slot_proof(receipt).map(|()| Some(outcome))
+        verifier.verify_slot_proof(repeat)?;
+        if verdict == Verdict::Conflict {
+            return Ok((outcome == Outcome::Conflict).then_some(verdict));
+        }
+        // The replay of a paid body is skipped too, so the skip must be due to the entry of `receipt`.
+        let excluded_ms = receipt.get_excluded_deadlines_ms(claim.key, parameters);
+        let is_skipped_for_applied = repeat.header.slot >= receipt.header.slot
+            && repeat.header.timestamp_ms <= *excluded_ms.end();
+        Ok(Some(match is_skipped_for_applied {
+            true => Verdict::Duplicate,
+            false => Verdict::Skipped,
+        }))
+    }
+
+    fn verify_absence(
+        &self,
+        mut claim: AbsenceClaim,
+        verifier: &dyn EvidenceVerifier,
+    ) -> Result<Option<Verdict>> {
+        let is_final = self.is_whole_id;
+        if is_final {
+            claim.expires_at_ms = AbsenceClaim::WHOLE_ID;
+        } else if [AbsenceClaim::UNKNOWN_EXPIRY, AbsenceClaim::WHOLE_ID]
+            .contains(&claim.expires_at_ms)
+        {
+            // Such a claim names no attempt.
+            return Ok(None);
+        }
+        let Some(absence) = &self.absence else {
+            return Ok(None);
+        };
+        verifier.verify_absence(&claim, absence)?;
+        Ok(Some(Verdict::Expired { is_final }))
     }
 }

@@ -1,0 +1,84 @@
+//! Compares the active validator with a standby, by a canary: one new transfer that only the standby gets.
+
+use std::time::Duration;
+
+use super::{Canary, Selector};
+use crate::failover::message::{EndpointIndex, HOME, Time};
+use crate::failover::timing::estimate_latency;
+
+impl Selector {
+    /// Returns the latency that the active validator has now: a lasting one, or that of a transfer
+    /// that has been open for `wait`, less one slot that it may have missed by chance.
+    fn get_current_latency(&self, wait: Duration) -> Duration {
+        let open_latency = wait.saturating_sub(self.timing.slot_interval);
+        self.latency.min(self.route.last_latency).max(open_latency)
+    }
+
+    /// Returns an endpoint that is due to get a canary: the recovered home validator, or any standby
+    /// while the active validator is late for no visible reason. That has finalized no transfer of the last `wait`.
+    pub fn start_canary(
+        &mut self,
+        now: Time,
+        wait: Duration,
+        open_bytes: usize,
+    ) -> Option<EndpointIndex> {
+        let limit = self.timing.get_late_threshold() + self.timing.get_queueing_delay(open_bytes);
+        let is_slow = self.get_current_latency(wait) > limit;
+        let home = self.is_home_recovered(now).then_some(HOME);
+        let standbys = (self.standbys.iter().copied())
+            .filter(|&standby| is_slow && !self.endpoints.ranking.is_region_avoided(now, standby));
+        let endpoint = home.into_iter().chain(standbys).find(|&endpoint| {
+            let state = &self.endpoints.states[endpoint];
+            state.answered_at.is_some()
+                && state.canary_backoff.ends_at <= now
+                && !self.is_chain_backlogged(now)
+        })?;
+        self.endpoints.states[endpoint]
+            .canary_backoff
+            .start_delay(now);
+        Some(endpoint)
+    }
+
+    fn is_canary_faster(&self, now: Time, canary: &Canary, active_latency: Duration) -> bool {
+        canary.endpoint != self.route.endpoint
+            && !self.endpoints.ranking.is_avoided(now, canary.endpoint)
+            && active_latency > self.timing.get_equivalent_latency(canary.latency)
+    }
+
+    /// Records that `endpoint` finalized a canary of `queued_at`. Returns whether to return to the home
+    /// validator, because it was about as fast as the active one.
+    pub fn record_canary(
+        &mut self,
+        now: Time,
+        endpoint: EndpointIndex,
+        queued_at: Time,
+        longest_wait: Duration,
+    ) -> bool {
+        let latency = now.saturating_sub(queued_at);
+        let canary = Canary {
+            endpoint,
+            queued_at,
+            latency,
+        };
+        if self.is_canary_faster(now, &canary, self.get_current_latency(longest_wait)) {
+            // A slow validator must not set its own stall timeout.
+            self.latency = self.latency.min(latency);
+            self.route.fast_canary.get_or_insert(canary);
+        }
+        endpoint == HOME
+            && self.is_home_recovered(now)
+            && latency <= self.latency + self.timing.slot_interval
+    }
+
+    /// Records that the newest transfer that the active validator has finalized is of `queued_at`.
+    /// Returns a standby whose canary was faster than the transfers both before and after it, which a
+    /// change in the chain's speed does not explain.
+    pub fn record_latency(&mut self, now: Time, queued_at: Time) -> Option<EndpointIndex> {
+        let latency = now.saturating_sub(queued_at);
+        (self.route.last_latency, self.latency) =
+            (latency, estimate_latency(self.latency, latency));
+        let canary = (self.route.fast_canary).take_if(|canary| canary.queued_at <= queued_at)?;
+        self.is_canary_faster(now, &canary, latency)
+            .then_some(canary.endpoint)
+    }
+}
