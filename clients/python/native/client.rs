@@ -53,10 +53,17 @@ impl Client {
         future: impl Future<Output = Result<Vec<T>, Error>> + Send + 'static,
     ) -> PyResult<Task> {
         let origin = Origin::Client(self.connection.clone());
-        Task::spawn(py, future.map_err(convert_client_error), move |py, answers| {
-            let build_result = |answer: T| answer.into().build_result(py, &origin);
-            answers.into_iter().map(build_result).collect::<PyResult<Vec<_>>>()
-        })
+        Task::spawn(
+            py,
+            future.map_err(convert_client_error),
+            move |py, answers| {
+                let build_result = |answer: T| answer.into().build_result(py, &origin);
+                answers
+                    .into_iter()
+                    .map(build_result)
+                    .collect::<PyResult<Vec<_>>>()
+            },
+        )
     }
 
     fn open_stream(&self, follower: Follower) -> Stream {
@@ -73,7 +80,9 @@ fn extract_member(name: &str, member: &Bound<'_, PyAny>) -> PyResult<MemberId> {
 
 fn extract_keys(member: &Bound<'_, PyAny>, ids: &Bound<'_, PyAny>) -> PyResult<Vec<TransferKey>> {
     let debtor_member = extract_member("debtor_member", member)?;
-    extract_items(ids, |id| extract_id(id).map(|id| TransferKey { debtor_member, id }))
+    extract_items(ids, |id| {
+        extract_id(id).map(|id| TransferKey { debtor_member, id })
+    })
 }
 
 fn convert_payment_result(mut result: PaymentResult) -> Result<Answer, Error> {
@@ -108,13 +117,20 @@ impl Client {
         tls: Option<(PathBuf, PathBuf, PathBuf)>,
         timeout_s: f64,
     ) -> PyResult<Self> {
-        let timeout = Duration::try_from_secs_f64(timeout_s.clamp(-1.0, MAX_TIMEOUT_S)).map_err(|_| {
-            build_value_error(format_args!("timeout_s is {timeout_s}, expected 0 or more"))
-        })?;
-        let endpoints = endpoints.into_iter().enumerate().map(|(position, (index, url))| Endpoint {
-            validator: index.map_or_else(|| Endpoint::make_placeholder_index(position), ValidatorIndex),
-            url,
-        });
+        let timeout =
+            Duration::try_from_secs_f64(timeout_s.clamp(-1.0, MAX_TIMEOUT_S)).map_err(|_| {
+                build_value_error(format_args!("timeout_s is {timeout_s}, expected 0 or more"))
+            })?;
+        let endpoints = endpoints
+            .into_iter()
+            .enumerate()
+            .map(|(position, (index, url))| Endpoint {
+                validator: index.map_or_else(
+                    || Endpoint::make_placeholder_index(position),
+                    ValidatorIndex,
+                ),
+                url,
+            });
         let config = ClientConfig {
             tls: tls.map(|(ca_file, certificate_file, key_file)| TlsConfig {
                 ca_file,
@@ -167,7 +183,8 @@ impl Client {
         ids: &Bound<'_, PyAny>,
         expiries_ms: &Bound<'_, PyAny>,
     ) -> PyResult<Task> {
-        let expiries_ms = extract_items(expiries_ms, |item| extract_integer("expires_at_ms", item))?;
+        let expiries_ms =
+            extract_items(expiries_ms, |item| extract_integer("expires_at_ms", item))?;
         let keys = extract_keys(debtor_member, ids)?.into_iter().enumerate();
         let keys = Vec::from_iter(keys.map(|(index, key)| LookupKey {
             key,
@@ -178,7 +195,10 @@ impl Client {
     }
 
     fn check_transfers(&self, py: Python<'_>, transfers: &Bound<'_, PyAny>) -> PyResult<Task> {
-        let (client, bodies) = (self.get_client(py)?, extract_items(transfers, extract_body)?);
+        let (client, bodies) = (
+            self.get_client(py)?,
+            extract_items(transfers, extract_body)?,
+        );
         self.spawn_for_results(py, async move { check_bodies(&client, bodies).await })
     }
 
@@ -189,27 +209,45 @@ impl Client {
         expires_at_ms: &Bound<'_, PyAny>,
         secret_keys: &Bound<'_, PyAny>,
     ) -> PyResult<Task> {
-        let (client, bodies) = (self.get_client(py)?, extract_items(transfers, extract_body)?);
+        let (client, bodies) = (
+            self.get_client(py)?,
+            extract_items(transfers, extract_body)?,
+        );
         let expires_at_ms = extract_integer("expires_at_ms", expires_at_ms)?;
         let keys = load_secret_keys(secret_keys, bodies.iter().map(|body| body.debtor_member))?;
         let future = async move {
-            let renewals = (client.renew_transfers(&bodies, expires_at_ms, |member| &keys[&member])).await?;
+            let renewals =
+                (client.renew_transfers(&bodies, expires_at_ms, |member| &keys[&member])).await?;
             // A `Lookup` does not tell a conflict from the payment itself.
-            let mut is_refused = renewals.iter().map(|renewal| matches!(renewal, Renewal::NotSigned(_)));
+            let mut is_refused = renewals
+                .iter()
+                .map(|renewal| matches!(renewal, Renewal::NotSigned(_)));
             let mut refused = bodies;
             refused.retain(|_| is_refused.next() == Some(true));
             let answers = check_bodies(&client, refused).await?;
             Ok((renewals, answers))
         };
         let origin = Origin::Client(self.connection.clone());
-        Task::spawn(py, future.map_err(convert_client_error), move |py, (renewals, answers)| {
-            let mut answers = answers.into_iter();
-            let build_item = |renewal| match renewal {
-                Renewal::Signed(transfer) => Ok(SignedTransfer::wrap_transfer(py, transfer)?.into_any()),
-                Renewal::NotSigned(_) => (answers.next().expect("each refused body has an answer")).build_result(py, &origin),
-            };
-            renewals.into_iter().map(build_item).collect::<PyResult<Vec<_>>>()
-        })
+        Task::spawn(
+            py,
+            future.map_err(convert_client_error),
+            move |py, (renewals, answers)| {
+                let mut answers = answers.into_iter();
+                let build_item = |renewal| match renewal {
+                    Renewal::Signed(transfer) => {
+                        Ok(SignedTransfer::wrap_transfer(py, transfer)?.into_any())
+                    }
+                    Renewal::NotSigned(_) => {
+                        (answers.next().expect("each refused body has an answer"))
+                            .build_result(py, &origin)
+                    }
+                };
+                renewals
+                    .into_iter()
+                    .map(build_item)
+                    .collect::<PyResult<Vec<_>>>()
+            },
+        )
     }
 
     fn cancel_transfers(
@@ -222,7 +260,9 @@ impl Client {
         let (client, keys) = (self.get_client(py)?, extract_keys(debtor_member, ids)?);
         let secret_keys = load_secret_keys(secret_keys, keys.first().map(|key| key.debtor_member))?;
         self.spawn_for_results(py, async move {
-            let results = client.cancel_transfers(&keys, |member| &secret_keys[&member]).await?;
+            let results = client
+                .cancel_transfers(&keys, |member| &secret_keys[&member])
+                .await?;
             results.into_iter().map(convert_payment_result).collect()
         })
     }
@@ -236,23 +276,36 @@ impl Client {
         let (client, member) = (self.get_client(py)?, extract_member("member", member)?);
         let keys = load_secret_keys(secret_keys, [member])?;
         let future = async move { client.migrate_member(member, &keys[&member]).await };
-        Task::spawn(py, future.map_err(convert_client_error), |py, ()| Ok(py.None()))
+        Task::spawn(py, future.map_err(convert_client_error), |py, ()| {
+            Ok(py.None())
+        })
     }
 
     fn fetch_configuration(&self, py: Python<'_>) -> PyResult<Task> {
         let client = self.get_client(py)?;
         let future = async move { client.fetch_configuration().await };
-        Task::spawn(py, future.map_err(convert_client_error), |py, _| Ok(py.None()))
+        Task::spawn(py, future.map_err(convert_client_error), |py, _| {
+            Ok(py.None())
+        })
     }
 
     fn get_finalized_slot(&self, py: Python<'_>) -> PyResult<Task> {
         let client = self.get_client(py)?;
         let future = async move { client.get_finalized_slot().await };
-        Task::spawn(py, future.map_err(convert_client_error), |_, slot| Ok(slot.0))
+        Task::spawn(py, future.map_err(convert_client_error), |_, slot| {
+            Ok(slot.0)
+        })
     }
 
-    fn open_blocks(&self, py: Python<'_>, from_slot: u64, to_slot: Option<u64>) -> PyResult<Stream> {
-        let follower = self.get_client(py)?.follow_blocks(Slot(from_slot), to_slot.map(Slot));
+    fn open_blocks(
+        &self,
+        py: Python<'_>,
+        from_slot: u64,
+        to_slot: Option<u64>,
+    ) -> PyResult<Stream> {
+        let follower = self
+            .get_client(py)?
+            .follow_blocks(Slot(from_slot), to_slot.map(Slot));
         Ok(self.open_stream(Follower::Blocks(Arc::new(Mutex::new(follower)))))
     }
 

@@ -139,7 +139,10 @@ impl Verifier {
     }
 
     /// Returns the JSON, the hash, the deduplication window and `f` of the genesis or the latest configuration.
-    fn _describe_configuration(&self, is_initial: bool) -> PyResult<(String, [u8; 32], u64, usize)> {
+    fn _describe_configuration(
+        &self,
+        is_initial: bool,
+    ) -> PyResult<(String, [u8; 32], u64, usize)> {
         let verifier = self.get_verifier()?;
         let latest = verifier.get_configuration();
         let configuration = match is_initial {

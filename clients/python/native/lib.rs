@@ -26,11 +26,8 @@ mod transfer;
 // The GIL keeps `fork` from interrupting a Python thread that holds one of the client's locks.
 #[pyo3::pymodule(name = "_native", gil_used = true)]
 mod native {
-    use pyo3::prelude::*;
-
     #[pymodule_export]
     use crate::{
-        stream::Stream,
         client::Client,
         genesis::Verifier,
         logs::take_log_records,
@@ -43,6 +40,7 @@ mod native {
             compute_expiry_ms, derive_transfer_id, generate_transfer_id, make_dated_id,
             sign_transfers,
         },
+        stream::Stream,
         task::{Notifier, Task, trigger_panic},
         transfer::{EncodedBody, SignedTransfer, encode_body},
     };
@@ -51,7 +49,7 @@ mod native {
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 
     #[pymodule_init]
-    fn initialize_module(_: &Bound<'_, PyModule>) {
+    fn initialize_module() {
         crate::logs::install_subscriber();
     }
 }

@@ -62,7 +62,8 @@ impl ReceiptReader {
         let window = verifier.get_genesis().get_parameters().window;
         let anchors = (line.anchors.into_iter()).map(|item| (item.get_anchored_slot(window), item));
         self.file.anchors.lock().unwrap().extend(anchors);
-        let get_fingerprint = |transfer: &Transfer| Fingerprints::compute(transfer.as_ref()).undated;
+        let get_fingerprint =
+            |transfer: &Transfer| Fingerprints::compute(transfer.as_ref()).undated;
         for transfer in &line.included {
             (self.unreplaced_lines.entry(get_fingerprint(transfer))).or_insert(number);
         }
@@ -149,9 +150,7 @@ impl ReceiptReader {
     }
 
     fn __next__(&mut self, py: Python<'_>) -> PyResult<Option<Proof>> {
-        while self.final_result.is_none()
-            && (self.receipts.is_empty() || self.is_unconfirmed)
-        {
+        while self.final_result.is_none() && (self.receipts.is_empty() || self.is_unconfirmed) {
             py.check_signals()?;
             (py.detach(|| self.read_line())).map_err(|error| self.convert_error(error))?;
         }

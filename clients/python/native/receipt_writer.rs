@@ -98,21 +98,22 @@ impl ReceiptWriter {
     }
 
     /// Returns the lines of `proofs`.
-    fn encode_receipts(
-        &mut self,
-        proofs: Vec<[Bound<'_, PyAny>; 2]>,
-    ) -> PyResult<Vec<u8>> {
+    fn encode_receipts(&mut self, proofs: Vec<[Bound<'_, PyAny>; 2]>) -> PyResult<Vec<u8>> {
         let mut pairs = Vec::<(_, delmora_types::Receipt)>::new();
         for [transfer, receipt] in &proofs {
             let transfer = SignedTransfer::extract_transfer(transfer)?;
             let receipt = receipt.cast::<Receipt>()?.get();
             let previous_proof = pairs.last().map(|(_, previous)| &previous.slot_proof);
-            if !previous_proof.is_some_and(|proof| Arc::ptr_eq(proof, &receipt.receipt.slot_proof)) {
+            if !previous_proof.is_some_and(|proof| Arc::ptr_eq(proof, &receipt.receipt.slot_proof))
+            {
                 self.add_origin(receipt)?;
             }
             pairs.push((transfer, receipt.receipt.clone()));
         }
-        (self.encoder.encode_receipts(pairs, self.verifier.as_deref())).map_err(build_value_error)
+        (self
+            .encoder
+            .encode_receipts(pairs, self.verifier.as_deref()))
+        .map_err(build_value_error)
     }
 
     /// Returns the lines of the anchors that the receipts' files hold.
@@ -125,7 +126,10 @@ impl ReceiptWriter {
             let anchor = file.anchors.lock().unwrap().get(slot).cloned();
             anchor.map(|anchor| anchors.push(anchor)).is_none()
         });
-        (self.encoder.encode_anchors(&anchors, self.verifier.as_deref())).map_err(build_value_error)
+        (self
+            .encoder
+            .encode_anchors(&anchors, self.verifier.as_deref()))
+        .map_err(build_value_error)
     }
 
     /// Fetches the other anchors. The task returns their lines.
@@ -145,8 +149,10 @@ impl ReceiptWriter {
             if let Some(verifier) = verifier {
                 writer.add_verifier(verifier);
             }
-            (writer.encoder.encode_anchors(&anchors, writer.verifier.as_deref()))
-                .map_err(build_value_error)
+            (writer
+                .encoder
+                .encode_anchors(&anchors, writer.verifier.as_deref()))
+            .map_err(build_value_error)
         })
     }
 }

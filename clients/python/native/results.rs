@@ -100,7 +100,7 @@ impl From<Lookup> for Answer {
                 Self::from_use(PaymentStatus::PaidBeforeDate, &transfer, *finality)
             }
             Lookup::Cancelled { finality } => Self {
-                proof: (finality.applied_transfer).map(|marker| (marker, finality.receipt)),
+                proof: (finality.applied_transfer).zip(Some(finality.receipt)),
                 ..PaymentStatus::Cancelled.into()
             },
             Lookup::Expired { is_final } => PaymentStatus::Expired { is_final }.into(),

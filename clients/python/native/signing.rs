@@ -1,6 +1,6 @@
 //! Ids, deadlines and signatures.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use delmora_banking::reference::parse_reference;
 use delmora_types::{Configuration, MemberId, SecretKey, TransferBody};
@@ -36,10 +36,10 @@ pub fn load_secret_keys(
 ) -> PyResult<SecretKeys> {
     let mut keys = SecretKeys::new();
     for member in members {
-        if !keys.contains_key(&member) {
+        if let Entry::Vacant(entry) = keys.entry(member) {
             let message = || format!("no key for debtor_member {member} is configured");
             let key = find_secret_key(seeds, member)?;
-            keys.insert(member, key.ok_or_else(|| PyValueError::new_err(message()))?);
+            entry.insert(key.ok_or_else(|| PyValueError::new_err(message()))?);
         }
     }
     Ok(keys)

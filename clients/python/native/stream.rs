@@ -56,7 +56,10 @@ fn build_part(py: Python<'_>, part: StatementPart) -> PyResult<Item> {
         slots.push(package.call_method1("StatementSlot", fields)?);
     }
     let last_slot = part.get_last_slot().0;
-    let item = package.call_method1("StatementPart", (slots, last_slot, part.get_next_start_ms()))?;
+    let item = package.call_method1(
+        "StatementPart",
+        (slots, last_slot, part.get_next_start_ms()),
+    )?;
     Ok((last_slot, item.unbind()))
 }
 

@@ -1,5 +1,6 @@
 //! Submits any number of signed transfers through the client's bounded queue.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -28,7 +29,9 @@ pub async fn submit_transfers(
     let (sender, mut receiver) = unbounded_channel();
     while open_count > 0 {
         let reserve_bytes = async {
-            let byte_count = transfers[*unsent_indexes.front()?].as_ref().get_charged_size();
+            let byte_count = transfers[*unsent_indexes.front()?]
+                .as_ref()
+                .get_charged_size();
             let permit = (session.pending_bytes.clone()).acquire_many_owned(byte_count as u32);
             permit.await.ok()
         };
@@ -47,14 +50,19 @@ pub async fn submit_transfers(
         let answer = match result {
             Ok(resolution) => Answer::from_resolution(&transfers[index], resolution),
             // Its request may have waited behind the others on a slow link.
-            Err(Error::Timeout { .. }) if answered_at.is_some_and(|time| time.elapsed() < timeout) => {
+            Err(Error::Timeout { .. })
+                if answered_at.is_some_and(|time| time.elapsed() < timeout) =>
+            {
                 unsent_indexes.push_front(index);
                 continue;
             }
             Err(error @ Error::Unmigrated { member, .. }) if secret_keys.contains_key(&member) => {
-                if !migrations.contains_key(&member) {
-                    let result = session.client.migrate_member(member, &secret_keys[&member]).await;
-                    migrations.insert(member, (result, Instant::now()));
+                if let Entry::Vacant(entry) = migrations.entry(member) {
+                    let result = session
+                        .client
+                        .migrate_member(member, &secret_keys[&member])
+                        .await;
+                    entry.insert((result, Instant::now()));
                 }
                 match &migrations[&member] {
                     (Ok(()), ended_at) if sent_at < *ended_at => {

@@ -144,6 +144,12 @@ impl EncodedBody {
         self.get_fields().get_expires_at_ms()
     }
 
+    /// Whether this body only uses an id, as a cancellation does, and moves no money.
+    #[getter]
+    fn get_is_marker(&self) -> bool {
+        self.get_fields().is_marker()
+    }
+
     /// Return the `Transfer` with these fields.
     fn decode_body<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();

@@ -1,160 +1,175 @@
 """Submission, lookup and following, with Byzantine and silent validators."""
 
-import json
+import logging
 import os
+import pickle
 import random
 import signal
-import socket
 import time
-from dataclasses import replace
+from contextlib import closing
 from itertools import islice, repeat
 from uuid import uuid4
 
 import httpx
 import pytest
+from devnet import get_time_ms, wait_until
+from proxy import Proxy, build_bare_result, is_submission, join_frames, split_frames
 
-from delmora import AccessError, Client, Genesis, Receipt, SignedTransfer, Status, UnavailableError, VerificationError
-from delmora.certificate import Header, read_certificate
-from delmora.codec import Reader, compute_hash, encode_text
-from delmora.merkle import apply_path, compute_root, find_leaf_index
-from delmora.response import STATUSES, decode_answers
+from delmora import AccessError, Client, Receipt, SignedTransfer, Status, UnavailableError, VerificationError
+
+# The codes of docs/api.md, from `finalized` to `unmigrated`.
+API_STATUS_CODES = range(11)
+HEADER_SIZE = 82
+
+
+def encode_header(header):
+    numbers = header.slot.to_bytes(8) + header.proposer.to_bytes(2) + header.timestamp_ms.to_bytes(8)
+    return numbers + header.batches_root + header.anchor
 
 
 def test_each_status_and_the_receipt_verifies_offline(devnet):
     original = devnet.sign_transfer()
-    transfer_id = original.decode_body().id
-    with Client(devnet.genesis, devnet.urls[:1]) as client:
+    conflicting, expired = devnet.sign_transfer(id=original.id, amount_minor=1), devnet.sign_transfer(expires_at_ms=1)
+    with devnet.create_client(devnet.urls[0]) as client:
         [first] = client.submit_transfers([original])
-        conflicting, expired = (
-            devnet.sign_transfer(id=transfer_id, amount_minor=1),
-            devnet.sign_transfer(expires_at_ms=1),
-        )
-        results = client.submit_transfers([original, conflicting, expired, SignedTransfer(expired.body, bytes(64))])
-        lookups = client.look_up_transfers(0, [transfer_id, devnet.sign_transfer().decode_body().id])
-    assert [result.status for result in results] == [
-        Status.FINALIZED,
-        Status.CONFLICT,
-        Status.EXPIRED,
-        Status.INDETERMINATE,
+        forged = SignedTransfer(devnet.sign_transfer().body, bytes(64))
+        results = client.submit_transfers([original, conflicting, expired, forged])
+        lookups = client.look_up_transfers(0, [original.id, devnet.sign_transfer().id])
+    assert [(result.status, result.is_final) for result in results] == [
+        (Status.FINALIZED, True),
+        (Status.CONFLICT, True),
+        (Status.EXPIRED, False),
+        (Status.INDETERMINATE, False),
     ]
-    assert "not by the current key of debtor_member 0" in results[3].reason
+    assert (results[1].transfer, results[1].other_use[0]) == (None, original)
+    assert "not by the key of debtor_member 0" in results[3].reason
     assert [(result.status, result.transfer) for result in lookups] == [
         (Status.FINALIZED, original),
         (Status.UNKNOWN, None),
     ]
     receipt = Receipt.decode(first.receipt.encode())
     assert receipt.verify(devnet.genesis, original) == results[0].receipt.header.slot
-    with pytest.raises(VerificationError, match="not for this transfer"):
+    with pytest.raises(VerificationError):
         receipt.verify(devnet.genesis, conflicting)
-    short = receipt.certificate[:48] + bytes([receipt.certificate[48] & 3]) + receipt.certificate[49:]
-    with pytest.raises(VerificationError, match="fewer than 3"):
-        replace(receipt, certificate=short).verify(devnet.genesis, original)
+    assert pickle.loads(pickle.dumps(results)) == results
 
 
-def encode_bare_status(status):
-    return (1).to_bytes(4) + bytes([status.value]) + bytes(19)
+@pytest.mark.parametrize("status_code", API_STATUS_CODES)
+def test_unproved_status_is_not_believed(devnet, start_proxy, status_code):
+    def state_status(path):
+        return build_bare_result(status_code) if path.startswith(("/v1/transfers", "/v1/lookups")) else None
 
-
-@pytest.mark.parametrize("status", STATUSES)
-def test_unproved_status_is_not_believed(devnet, start_proxy, status):
-    assert decode_answers(encode_bare_status(status), 1)[0].status == status
-    faulty_url = start_proxy(lambda _: encode_bare_status(status))
-    with Client(devnet.genesis, [faulty_url, *devnet.urls[1:]]) as client:
+    urls = [start_proxy(intercept_path=state_status), *devnet.urls[1:]]
+    with devnet.create_client(*urls) as client:
         [result] = client.submit_transfers([devnet.sign_transfer()])
     assert result.status == Status.FINALIZED
-    with Client(devnet.genesis, [faulty_url, *devnet.urls[1:]]) as client:
-        assert client.look_up_transfers(0, [result.transfer.decode_body().id])[0].status == Status.FINALIZED
+    with devnet.create_client(*urls) as client:
+        assert client.look_up_transfers(0, [result.transfer.id])[0].status == Status.FINALIZED
 
 
-def test_forged_certificate_is_not_finality(devnet, start_proxy):
+def test_forged_certificate_is_not_finality(devnet, start_proxy, caplog):
+    with devnet.create_client() as client:
+        transfer, receipt = client.submit_transfers([devnet.sign_transfer()])[0].get_proof()
+
     def flip_signature(body):
-        [answer] = decode_answers(body, 1)
-        certificate = answer.receipt.certificate if answer.receipt else body
-        return body.replace(certificate, certificate[:-1] + bytes([certificate[-1] ^ 1]))
+        if (offset := body.find(encode_header(receipt.header))) < 0:
+            return body
+        # This is within the first signature of the certificate.
+        offset += HEADER_SIZE + 80
+        return body[:offset] + bytes([body[offset] ^ 1]) + body[offset + 1 :]
 
-    with Client(devnet.genesis, [start_proxy(flip_signature)], timeout_s=1) as client:
-        with pytest.raises(UnavailableError):
-            client.submit_transfers([devnet.sign_transfer()])
-
-
-def test_false_chain_hash_is_not_yielded(devnet, start_proxy):
-    def forge_first_block(body):
-        reader = Reader(body)
-        reader.read_bytes(85)
-        read_certificate(reader)
-        content = bytes(32) + Header.read(reader).compute_block_hash() + body[45:53] + compute_hash(b"")
-        return body[:13] + compute_hash(encode_text("delmora/v1/chain") + content) + body[45:53] + bytes(32) + body[85:]
-
-    with Client(devnet.genesis, [start_proxy(forge_first_block), devnet.urls[1]]) as client:
-        assert next(client.follow_blocks()).parent_chain_hash == devnet.genesis.network_id
+    # A copy has not cached the true proof of the slot.
+    genesis, url = pickle.loads(pickle.dumps(devnet.genesis)), start_proxy(flip_signature)
+    with Client(genesis, [url], timeout_s=2) as client, caplog.at_level(logging.INFO, "delmora"):
+        with pytest.raises(UnavailableError, match="invalid response.*signature"):
+            client.submit_transfers([transfer])
+    assert f"the validator at {url}: invalid response" in caplog.text
 
 
-def split_frames(body):
-    reader = Reader(body)
-    while not reader.is_finished():
-        frame = reader.read_prefixed()
-        yield len(frame).to_bytes(4) + frame
+def rewrite_stream(rewrite_frames):
+    return lambda body: body if body.startswith(b"{") else rewrite_frames(split_frames(body))
 
 
-def omit_third_frame(body):
-    return (frame for index, frame in enumerate(split_frames(body)) if index != 2)
+def forge_parent_hash(frames):
+    return join_frames([frames[0][:49] + bytes(32) + frames[0][81:], *frames[1:]])
 
 
-def repeat_first_frame(body):
-    return repeat(next(split_frames(body)))
+def omit_third_frame(frames):
+    return join_frames(frames[:2] + frames[3:])
 
 
-def repeat_first_proof(body):
-    for frame in split_frames(body):
-        yield from repeat(frame) if frame[4] else [frame]
+def repeat_first_frame(frames):
+    return join_frames(repeat(frames[0]))
 
 
-def trickle_bytes(body):
-    for offset in range(len(body)):
+def repeat_first_proof(frames):
+    for frame in frames:
+        yield from join_frames(repeat(frame) if frame[0] else [frame])
+
+
+def trickle_bytes(frames):
+    for byte in b"".join(join_frames(frames)):
         time.sleep(0.5)
-        yield body[offset : offset + 1]
+        yield bytes([byte])
 
 
-@pytest.mark.parametrize("rewrite_body", [omit_third_frame, repeat_first_frame, repeat_first_proof, trickle_bytes])
-def test_faulty_stream_is_replaced_without_gap_or_repeat(devnet, start_proxy, rewrite_body):
-    with Client(devnet.genesis, devnet.urls) as client:
+@pytest.mark.parametrize(
+    "rewrite_frames", [forge_parent_hash, omit_third_frame, repeat_first_frame, repeat_first_proof, trickle_bytes]
+)
+def test_faulty_stream_is_replaced_without_gap_or_repeat(devnet, start_proxy, rewrite_frames):
+    with devnet.create_client() as client:
         expected = list(client.follow_blocks(1, 12))
     assert [block.header.slot for block in expected] == list(range(1, 13))
-    with Client(devnet.genesis, [start_proxy(rewrite_body, last_slot=12), devnet.urls[1]]) as client:
+    assert expected[0].parent_chain_hash == devnet.genesis.network_id
+    with devnet.create_client(start_proxy(rewrite_stream(rewrite_frames), last_slot=12), devnet.urls[1]) as client:
         started_at = time.monotonic()
         assert list(islice(client.follow_blocks(), 12)) == expected
         assert time.monotonic() - started_at < 10
 
 
 def test_bounded_follower_reports_its_last_failure(devnet, start_proxy):
-    with Client(devnet.genesis, [start_proxy(lambda _: b"")], timeout_s=0.2) as client:
-        with pytest.raises(UnavailableError, match="ended early"):
+    with devnet.create_client(start_proxy(rewrite_stream(lambda _: b"")), timeout_s=0.2) as client:
+        with pytest.raises(UnavailableError, match="ended"):
             list(client.follow_blocks(1, 1))
 
 
-@pytest.mark.parametrize("status_body", [b'{"finalized_slot": 1}', b'{"finalized_slot": 999999}', b"[]", b"\xff"])
-def test_finalized_slot_is_neither_inflated_nor_understated(devnet, start_proxy, status_body):
-    faulty_url = start_proxy(lambda body: status_body if body.startswith(b'{"state"') else body)
-    with Client(devnet.genesis, devnet.urls[1:]) as client:
+def test_endless_follower_logs_a_timeout_and_continues(devnet, start_proxy, caplog):
+    def fail_until_warning(_path):
+        return None if "still waiting for slot 1" in caplog.text else httpx.Response(503)
+
+    with devnet.create_client(start_proxy(intercept_path=fail_until_warning), timeout_s=0.2) as client:
+        assert next(client.follow_blocks()).header.slot == 1
+    assert "still waiting for slot 1" in caplog.text
+
+
+@pytest.mark.parametrize("stated_slot", [b"0", b"1", b"999999", b"[]", b"\xff"])
+def test_finalized_slot_is_neither_inflated_nor_understated(devnet, start_proxy, stated_slot):
+    def state_slot(body):
+        head, separator, tail = body.partition(b'"finalized_slot":')
+        return head + separator + stated_slot + tail.lstrip(b"0123456789") if separator else body
+
+    with devnet.create_client(devnet.urls[1]) as client:
         list(client.follow_blocks(3, 4))
-    with Client(devnet.genesis, [faulty_url, *devnet.urls[1:]]) as client:
-        assert 3 <= client.get_finalized_slot() < 999999
+    with devnet.create_client(*(start_proxy(state_slot) for _ in range(3)), devnet.urls[1]) as client:
+        assert 4 <= client.get_finalized_slot() < 999999
 
 
 def test_corrupted_responses_never_yield_an_invalid_result(devnet, start_proxy):
     generator = random.Random(1)
 
     def corrupt_body(body):
+        if body.startswith(b"{"):
+            return body
         offset = generator.randrange(len(body))
         return body[:offset] + generator.choice([b"", bytes([body[offset] ^ 0x81]) + body[offset + 1 :]])
 
     transfers = [devnet.sign_transfer() for _ in range(20)]
     urls = [start_proxy(corrupt_body), *devnet.urls[1:]]
     for _ in range(60):
-        with Client(devnet.genesis, urls) as client:
+        with devnet.create_client(*urls) as client:
             submitted = client.submit_transfers(transfers)
-        with Client(devnet.genesis, urls) as client:
-            found = client.look_up_transfers(0, [transfer.decode_body().id for transfer in transfers])
+        with devnet.create_client(*urls) as client:
+            found = client.look_up_transfers(0, [transfer.id for transfer in transfers])
         for expected, result in zip(2 * transfers, submitted + found, strict=True):
             transfer, receipt = result.get_proof()
             assert transfer == expected
@@ -163,21 +178,40 @@ def test_corrupted_responses_never_yield_an_invalid_result(devnet, start_proxy):
 
 def test_large_lookup_keeps_the_order_of_its_ids(devnet):
     transfers = [devnet.sign_transfer() for _ in range(1300)]
-    with Client(devnet.genesis, devnet.urls) as client:
+    with devnet.create_client() as client:
         for parity in (1, 0):
             client.submit_transfers(transfers[index] for index in range(1200) if index // 100 % 2 == parity)
-        results = client.look_up_transfers(0, [transfer.decode_body().id for transfer in transfers + transfers[:1]])
+        results = client.look_up_transfers(0, [transfer.id for transfer in transfers + transfers[:1]])
     assert [result.transfer for result in results] == transfers[:1200] + 100 * [None] + transfers[:1]
     with pytest.raises(ValueError, match="status is UNKNOWN"):
         results[1200].get_proof()
 
 
+def test_a_call_may_exceed_the_limit_of_pending_bytes(private_devnet):
+    transfers = [private_devnet.sign_transfer(remittance="x" * 4096) for _ in range(4500)]
+    with private_devnet.create_client() as client:
+        assert [result.transfer for result in client.submit_transfers(transfers)] == transfers
+
+
+def test_an_invalid_transfer_fails_the_call_before_any_is_sent(devnet):
+    valid = devnet.sign_transfer()
+    body = devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms()).body.replace(b"EUR", b"ERU")
+    with devnet.create_client() as client:
+        with pytest.raises(ValueError, match="currency"):
+            client.submit_transfers([valid, SignedTransfer(body, bytes(64))])
+        with pytest.raises(TypeError, match="SignedTransfer"):
+            client.submit_transfers([valid, valid.decode_body()])
+        client.submit_transfers([devnet.sign_transfer()])
+        assert client.look_up_transfers(0, [valid.id])[0].status == Status.UNKNOWN
+
+
 def test_member_certificate_needs_no_blocks(devnet, start_proxy):
     def forbid_blocks(path):
-        return httpx.Response(403, text="needs the role auditor") if path.startswith("/v1/block") else None
+        problem = {"type": "about:blank", "title": "Forbidden", "status": 403, "detail": "needs the role auditor"}
+        return httpx.Response(403, json=problem) if path.startswith("/v1/block") else None
 
     transfers = [devnet.sign_transfer() for _ in range(1100)]
-    with Client(devnet.genesis, [start_proxy(bytes, intercept_path=forbid_blocks)]) as client:
+    with devnet.create_client(start_proxy(intercept_path=forbid_blocks)) as client:
         client.submit_transfers(transfers)
         results = client.look_up_transfers(0, [transfer.id for transfer in transfers])
         assert [result.transfer for result in results] == transfers
@@ -186,90 +220,28 @@ def test_member_certificate_needs_no_blocks(devnet, start_proxy):
             next(client.follow_blocks())
 
 
-@pytest.mark.parametrize("leaf_count", range(1, 20))
-def test_a_merkle_path_determines_its_leaf_index(leaf_count):
-    def build_path(leaves, index):
-        if len(leaves) == 1:
-            return b""
-        split = max(2**power for power in range(5) if 2**power < len(leaves))
-        if index < split:
-            return build_path(leaves[:split], index) + b"\1" + compute_root(leaves[split:], b"t")
-        return build_path(leaves[split:], index - split) + b"\0" + compute_root(leaves[:split], b"t")
-
-    leaves = [compute_hash(bytes([index])) for index in range(leaf_count)]
-    for index, leaf in enumerate(leaves):
-        path = build_path(leaves, index)
-        assert apply_path(leaf, path, b"t") == compute_root(leaves, b"t")
-        assert find_leaf_index(leaf_count, path) == index
-
-
-def test_validators_that_answer_but_never_finalize_are_polled_once(devnet, start_proxy):
-    """Such a validator is partitioned from its peers, in both directions or only for its own messages."""
-    paths = []
-
-    def answer_pending(path):
-        paths.append(path)
-        return httpx.Response(200, content=encode_bare_status(Status.PENDING))
-
+def test_timeout_returns_the_transfers_of_the_call(devnet, start_proxy):
+    url = start_proxy(intercept_path=lambda path: httpx.Response(503) if is_submission(path) else None)
     transfers = [devnet.sign_transfer() for _ in range(2)]
-    with Client(devnet.genesis, devnet.urls[1:2]) as client:
-        client.submit_transfers(transfers)
-    isolated = [start_proxy(bytes, intercept_path=answer_pending) for _ in range(2)]
-    with Client(devnet.genesis, [*isolated, devnet.urls[1]]) as client:
-        for transfer in transfers:
-            assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
-    assert len(paths) == 2
-    with Client(devnet.genesis, isolated, timeout_s=0.2) as client, pytest.raises(UnavailableError) as error:
+    with devnet.create_client(url, timeout_s=0.2) as client, pytest.raises(UnavailableError, match="503") as error:
         client.submit_transfers(iter(transfers))
     assert error.value.transfers == transfers
 
 
-def test_a_paid_transfer_with_a_later_expiry_is_a_duplicate(devnet):
-    original = devnet.sign_transfer(id=uuid4(), expires_at_ms=int(time.time() * 1000) + 3_600_000)
-    extended = devnet.sign_transfer(id=original.id, expires_at_ms=original.expires_at_ms + 1000)
-    with Client(devnet.genesis, devnet.urls[:1]) as client:
-        [first], [second] = client.submit_transfers([original]), client.submit_transfers([extended])
-    assert (second.status, second.other_use[0]) == (Status.DUPLICATE, original)
-    assert second.other_use[1].verify(devnet.genesis, original) == first.receipt.header.slot
+def test_close_releases_the_connections_although_receipts_remain(devnet):
+    with closing(Proxy(devnet.urls[0])) as proxy:
+        with devnet.create_client(proxy.url) as client:
+            [result] = client.submit_transfers([devnet.sign_transfer()])
+            assert proxy.open_connection_count > 0
+        wait_until(lambda: proxy.open_connection_count == 0)
+    with pytest.raises(RuntimeError, match="the client is closed"):
+        client.look_up_transfers(0, [result.transfer.id])
 
 
-def test_silent_validator_is_passed_over(devnet):
-    with socket.create_server(("127.0.0.1", 0)) as silent:
-        with Client(devnet.genesis, [f"http://127.0.0.1:{silent.getsockname()[1]}", devnet.urls[1]]) as client:
-            assert next(client.follow_blocks()).header.slot == 1
-            assert client.submit_transfers([devnet.sign_transfer()])[0].status == Status.FINALIZED
-
-
-@pytest.mark.parametrize(
-    ("name", "value"),
-    [
-        ("amount_minor", 12.5),
-        ("currency", "eur"),
-        ("currency", "ERU"),
-        ("id", "INV-9"),
-        ("id", uuid4()),
-        ("remittance", None),
-        ("expires_at_ms", 2**50),
-        ("remittance", "x" * 4097),
-        ("debtor_member", 1),
-        ("creditor_member", 999),
-    ],
-)
-def test_invalid_field_is_named(devnet, name, value):
-    with pytest.raises(ValueError, match=name):
-        devnet.sign_transfer(**{name: value})
-
-
-def test_altered_genesis_is_refused(devnet):
-    document = json.loads((devnet.directory / "genesis.json").read_text())
-    document["validators"].pop()
-    with pytest.raises(VerificationError, match="network_id"):
-        Genesis.from_json(document)
-
-
-def test_follower_has_no_gap_or_repeat_when_its_validator_is_killed(devnet):
+def test_follower_has_no_gap_or_repeat_when_its_validator_is_killed(private_devnet):
+    devnet = private_devnet
     transfers = [devnet.sign_transfer() for _ in range(2500)]
-    with Client(devnet.genesis, [devnet.urls[3], *devnet.urls[:3]]) as client:
+    with devnet.create_client(devnet.urls[3], *devnet.urls[:3]) as client:
         follower = client.follow_blocks()
         blocks = [next(follower)]
         os.kill(devnet.pids[3], signal.SIGKILL)

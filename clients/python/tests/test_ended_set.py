@@ -1,146 +1,141 @@
-"""A network from which f + 1 validators have retired, and whose keys are then misused."""
+"""A network from which the f + 1 signers of a receipt have retired, and whose keys are then misused."""
 
 import json
-from contextlib import suppress
-from datetime import UTC, datetime
+import pickle
+from contextlib import closing, suppress
+from hashlib import sha256
+from types import SimpleNamespace
 
 import httpx
 import pytest
-from conftest import run_devnet
-from nacl.signing import SigningKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from devnet import run_binary, run_devnet
+from proxy import Proxy, is_submission
+from test_client import HEADER_SIZE, encode_header
 
-from delmora import Client, Genesis, Status, UnavailableError, VerificationError, read_receipts, write_receipts
-from delmora.certificate import verify_chain_proof
-from delmora.codec import Reader, SignerError, compute_domain_hash, encode_text, require
-from delmora.deadline import get_time_ms
-from delmora.genesis import ENDED_SET
-from delmora.merkle import hash_absence_leaf
+from delmora import (
+    Client,
+    Genesis,
+    Network,
+    Receipt,
+    Status,
+    UnavailableError,
+    VerificationError,
+    read_receipts,
+    write_receipts,
+)
+
+pytestmark = pytest.mark.xdist_group("ended_set")
 
 # Six validators tolerate one fault, and so do the four that remain.
-RETIRED_INDEXES = (4, 5)
+VALIDATOR_COUNT, MINORITY_SIZE = 6, 2
+COMMITMENT_SIZE = 216
+
+
+def encode_signatures(signatures):
+    bitmap = sum(1 << index for index in signatures)
+    return (1).to_bytes(4) + bitmap.to_bytes() + b"".join(signatures[index] for index in sorted(signatures))
+
+
+def read_signatures(data, offset):
+    """Return the signatures by validator index, and their end."""
+    indexes = [index for index in range(8) if data[offset + 4] >> index & 1]
+    offsets = range(offset + 5, offset + 5 + 64 * len(indexes), 64)
+    return {index: data[start : start + 64] for index, start in zip(indexes, offsets, strict=True)}, offsets.stop
 
 
 @pytest.fixture(scope="module")
-def devnet(tmp_path_factory):
-    """Its receipts.jsonl is from before the change."""
-    directory = tmp_path_factory.mktemp("ended")
-    with run_devnet(directory / "net", "--validators", "6") as network:
-        payment = f"--to 1 --amount 5 --currency EUR --id A --date {datetime.now(UTC).date()}".split()
-        network.run_command("transfer", "submit", *payment, "--receipts", directory / "receipts.jsonl")
-        change = directory / "change.json"
-        removals = [f"--remove-validator={index}" for index in RETIRED_INDEXES]
-        change_hash = network.run_command("configuration", "propose", *removals, "--output", change)
-        change_hash = change_hash.split("change_hash")[1].split()[0]
-        approvals = [directory / f"approval-{index}.json" for index in range(6)]
-        for index, approval in enumerate(approvals):
-            key_file = network.directory / f"validator-{index}/validator-key.json"
-            options = "--change-hash", change_hash, "--key-file", key_file, "--output", approval
-            network.run_command("configuration", "approve", change, *options)
-        network.run_command("configuration", "submit", change, *approvals)
-        yield network
+def scene(tmp_path_factory):
+    """Each writer has saved a receipt with f + 1 execution votes, and those validators have then retired."""
+    directory, signers = tmp_path_factory.mktemp("ended"), []
+
+    def remove_votes(body):
+        if body[:5] != (1).to_bytes(4) + b"\0":
+            return body
+        # The certificate has 48 bytes before its signatures.
+        _, offset = read_signatures(body, body.index(encode_header(header)) + HEADER_SIZE + 48)
+        assert body[offset] == 0, "the execution proof has no votes"
+        votes, end = read_signatures(body, start := offset + 1 + COMMITMENT_SIZE)
+        signers[:] = sorted(votes)[-MINORITY_SIZE:]
+        return body[:start] + encode_signatures({index: votes[index] for index in signers}) + body[end:]
+
+    with run_devnet(directory / "net", "--validators", str(VALIDATOR_COUNT)) as devnet:
+        transfer = devnet.sign_transfer()
+        with devnet.create_client() as client:
+            header = client.submit_transfers([transfer])[0].receipt.header
+        with closing(Proxy(devnet.urls[0], remove_votes)) as proxy:
+            with Client(pickle.loads(pickle.dumps(devnet.genesis)), [proxy.url]) as client:
+                proof = client.submit_transfers([transfer])[0].get_proof()
+                decoded = transfer, Receipt.decode(proof[1].encode())
+                with (directory / "client").open("w") as file:
+                    client.write_receipts(file, [decoded])
+            for name, proofs in [
+                ("function", [proof]),
+                ("copy", read_receipts(devnet.genesis, directory / "function")),
+                ("unanchored", [decoded]),
+            ]:
+                with (directory / name).open("w") as file:
+                    write_receipts(file, proofs)
+        devnet.apply_change(*(f"--remove-validator={index}" for index in signers))
+        urls = [url for index, url in enumerate(devnet.urls) if index not in signers]
+        yield SimpleNamespace(devnet=devnet, directory=directory, proof=proof, retired_indexes=signers, urls=urls)
 
 
-def forge_expiry(devnet, transfer):
-    digest = compute_domain_hash("delmora/v2/absences", hash_absence_leaf(transfer.get_claim()))
-    message = encode_text("delmora/v2/attestation") + devnet.genesis.network_id + digest
-    signatures = (1).to_bytes(4) + sum(1 << index for index in RETIRED_INDEXES).to_bytes()
-    for index in RETIRED_INDEXES:
-        key = json.loads((devnet.directory / f"validator-{index}/validator-key.json").read_text())
-        signatures += SigningKey(bytes.fromhex(key["secret_key"])).sign(message).signature
-    result = bytes([Status.EXPIRED.value]) + bytes(6) + b"\1" + bytes(9)
-    return (1).to_bytes(4) + result + bytes(4) + (1).to_bytes(4) + signatures
+@pytest.mark.parametrize("writer_name", ["client", "function", "copy"])
+def test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left(scene, writer_name):
+    """KB12. The function ran after its receipt's client was closed."""
+    genesis, path = Network.load_devnet(scene.devnet.directory).genesis, scene.directory / writer_name
+    [(transfer, receipt)] = read_receipts(genesis, path)
+    assert transfer == scene.proof[0]
+    assert Receipt.decode(receipt.encode()).verify(genesis, transfer) == scene.proof[1].header.slot
+    assert run_binary("verify", "--receipts", path, "--devnet", scene.devnet.directory).endswith("valid receipts: 1\n")
 
 
-def start_lying_proxy(devnet, start_proxy, transfer, stated_slot=None):
-    """It serves the true proofs of slots, but states `stated_slot` as its last if that is given."""
-
-    def forge_response(path):
-        if path.startswith("/v1/status") and stated_slot:
-            return httpx.Response(200, json={"finalized_slot": stated_slot})
-        if path.startswith(("/v1/status", "/v1/slots/", "/v1/checkpoints/")):
-            return None
-        if path.startswith("/v1/configuration/proofs"):
-            return httpx.Response(200, json={"proofs": [], "has_more": False})
-        return httpx.Response(200, content=forge_expiry(devnet, transfer))
-
-    return start_proxy(bytes, intercept_path=forge_response)
-
-
-def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_proxy, monkeypatch):
-    # The set has only just ended.
-    monkeypatch.setattr("delmora.current_set.fetch_confirmation", lambda *_: get_time_ms())
-    transfer = devnet.sign_transfer()
-    with Client(devnet.genesis, devnet.urls[:4]) as client:
-        assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
-
-    lying_urls = [start_lying_proxy(devnet, start_proxy, transfer) for _ in range(3)]
-    for urls, expected in [(lying_urls, Status.EXPIRED), ([*lying_urls, devnet.urls[0]], Status.FINALIZED)]:
-        with Client(Genesis.load(devnet.directory / "genesis.json"), urls) as client:
-            assert client.submit_transfers([transfer])[0].status == expected
-
-
-def test_a_checkpoint_of_a_replaced_set_needs_its_quorum(devnet, monkeypatch):
-    genesis, statement = Genesis.load(devnet.directory / "genesis.json"), (1).to_bytes(8) + bytes(32)
-    # All validators of the genesis count as retired.
-    monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
-
-    def sign_checkpoint(signer_count: int) -> Reader:
-        message = encode_text("delmora/v1/checkpoint") + genesis.network_id + statement
-        proof = b"\0" + statement + (1).to_bytes(4) + ((1 << signer_count) - 1).to_bytes()
-        for index in range(signer_count):
-            key = json.loads((devnet.directory / f"validator-{index}/validator-key.json").read_text())
-            proof += SigningKey(bytes.fromhex(key["secret_key"])).sign(message).signature
-        return Reader(proof)
-
-    assert verify_chain_proof(genesis, sign_checkpoint(5)) == (1, bytes(32))
-    with pytest.raises(SignerError, match="set that has ended"):
-        verify_chain_proof(genesis, sign_checkpoint(4))
-
-
-def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkeypatch):
-    genesis, path = Genesis.load(devnet.directory / "genesis.json"), devnet.directory.parent / "receipts.jsonl"
-    # Whichever validators signed the receipt count as retired.
-    monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
-    assert [transfer.amount_minor for transfer, _ in read_receipts(genesis, path)] == [500]
-    path.write_text(path.read_text().splitlines(keepends=True)[0])
+def test_the_votes_of_an_ended_set_prove_nothing_without_an_anchor(scene, tmp_path, caplog):
+    genesis, (transfer, receipt) = Network.load_devnet(scene.devnet.directory).genesis, scene.proof
+    with pytest.raises(VerificationError, match="set that ended"):
+        receipt.verify(genesis, transfer)
     with pytest.raises(VerificationError, match="set that has ended"):
-        list(read_receipts(genesis, path))
+        next(read_receipts(genesis, scene.directory / "unanchored"))
+    with (tmp_path / "receipts.jsonl").open("w") as file:
+        write_receipts(file, [(transfer, Receipt.decode(receipt.encode()))])
+    assert "Client.write_receipts fetches its anchor" in caplog.text
 
 
-KB13 = pytest.mark.xfail(reason="A limit: journal/bugs/kb13-retired-keys-prove-expiry.md", strict=True)
+def encode_domain(domain):
+    return len(domain).to_bytes() + domain
 
 
-@pytest.mark.parametrize(
-    ("stated_slot", "is_recent"), [(None, False), (1, False), (65, False), pytest.param(1, True, marks=KB13)]
-)
-def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(
-    devnet, start_proxy, monkeypatch, stated_slot, is_recent
-):
-    """With `is_recent`, the blocks of the ended set are less than a minute old."""
-    now_ms = devnet.genesis.genesis_time_ms if is_recent else get_time_ms() + 60_000
-    monkeypatch.setattr("delmora.current_set.get_time_ms", lambda: now_ms)
-    transfer = devnet.sign_transfer()
-    with Client(devnet.genesis, devnet.urls[:4]) as client:
+def forge_expiry(devnet, transfer, signer_indexes):
+    claim = transfer.debtor_member.to_bytes(4) + transfer.id.bytes + transfer.expires_at_ms.to_bytes(8)
+    digest = sha256(encode_domain(b"delmora/v2/absences") + sha256(b"\x09" + claim).digest()).digest()
+    message, signatures = encode_domain(b"delmora/v2/attestation") + devnet.genesis.network_id + digest, {}
+    for index in signer_indexes:
+        key = json.loads((devnet.directory / f"validator-{index}/validator-key.json").read_text())
+        signatures[index] = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(key["secret_key"])).sign(message)
+    result = bytes([Status.EXPIRED.value]) + bytes(6) + b"\1" + bytes(9)
+    return (1).to_bytes(4) + result + bytes(4) + (1).to_bytes(4) + encode_signatures(signatures)
+
+
+def test_retired_keys_prove_no_expiry_to_a_client_without_state(scene):
+    """KB13. The set has only just ended, and the liars hide the change."""
+    devnet, transfer = scene.devnet, scene.devnet.sign_transfer()
+    with Client(devnet.genesis, scene.urls) as client:
         assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
 
-    lying_urls = [start_lying_proxy(devnet, start_proxy, transfer, stated_slot) for _ in range(3)]
-    with Client(Genesis.load(devnet.directory / "genesis.json"), lying_urls, timeout_s=3) as client:
-        with suppress(UnavailableError):
-            assert client.submit_transfers([transfer])[0].status == Status.INDETERMINATE
+    def submit_with_liars(signer_indexes, *honest_urls):
+        def forge_response(path):
+            if path.startswith("/v1/configuration/proofs"):
+                return httpx.Response(200, json={"proofs": [], "has_more": False})
+            if is_submission(path) or path.startswith("/v1/lookups"):
+                return httpx.Response(200, content=forge_expiry(devnet, transfer, signer_indexes))
 
+        proxies = [Proxy(scene.urls[0], intercept_path=forge_response) for _ in range(3)]
+        urls, genesis = [*(proxy.url for proxy in proxies), *honest_urls], Genesis.load(devnet.directory / "genesis.json")
+        with Client(genesis, urls, timeout_s=60 if honest_urls else 3) as client, suppress(UnavailableError):
+            return client.submit_transfers([transfer])[0].status
 
-KB12 = pytest.mark.xfail(reason="A limit: journal/bugs/kb12-saved-proofs-after-set-change.md", strict=True)
-
-
-@pytest.mark.parametrize("has_client", [True, pytest.param(False, marks=KB12)])
-def test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left(
-    devnet, monkeypatch, tmp_path, has_client
-):
-    transfer, path = devnet.sign_transfer(), tmp_path / "receipts.jsonl"
-    with Client(devnet.genesis, devnet.urls[:4]) as client, path.open("w") as file:
-        write_proofs = client.write_receipts if has_client else write_receipts
-        write_proofs(file, [client.submit_transfers([transfer])[0].get_proof()])
-    assert devnet.run_command("verify", "--receipts", path).endswith("valid receipts: 1\n")
-    genesis = Genesis.load(devnet.directory / "genesis.json")
-    monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
-    assert len(list(read_receipts(genesis, path))) == 1
+    # The forgery is well formed: it would succeed with the keys of a quorum.
+    assert submit_with_liars(range(5)) == Status.EXPIRED
+    assert submit_with_liars(scene.retired_indexes) in (None, Status.INDETERMINATE)
+    assert submit_with_liars(scene.retired_indexes, scene.urls[0]) == Status.FINALIZED

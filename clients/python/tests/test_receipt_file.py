@@ -8,13 +8,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
+from devnet import SAMPLES
 
 from delmora import Genesis, VerificationError, load_configurations, read_receipts, write_receipts
-from delmora.history import add_carried_proofs
-from delmora.receipt_file import Proof
-from delmora.receipt_lines import repair_last_line
+from delmora.receipt_file import repair_last_line
+from delmora.records import Proof
 
-SAMPLES = Path(__file__).parents[3] / "crates/banking/tests/samples"
 TEXT = (SAMPLES / "receipts-v3/receipts.jsonl").read_text()
 
 
@@ -72,10 +71,11 @@ def test_write_receipts_keeps_the_order_and_encoding_of_its_file(proofs: list[Pr
 
 @pytest.mark.parametrize(("size", "line_count"), [(5, 2), (500, 2), (-1, 3)])
 def test_a_line_that_was_appended_to_a_torn_one_is_read(
-    proofs: list[Proof], tmp_path: Path, size: int, line_count: int
+    proofs: list[Proof], tmp_path: Path, caplog: pytest.LogCaptureFixture, size: int, line_count: int
 ) -> None:
     (path := tmp_path / "receipts.jsonl").write_text(TEXT + TEXT[:size] + TEXT)
     assert list(read_receipts(load_genesis("receipts-v3"), path)) == proofs * line_count
+    assert ("line 2 is incomplete" in caplog.text) == (line_count == 2)
 
 
 @pytest.mark.parametrize("sample", ["v1", "v2", "receipts-v3"])
@@ -83,7 +83,7 @@ def test_no_object_at_any_depth_may_have_a_field_without_a_proof(tmp_path: Path,
     text, path = (SAMPLES / sample / "receipts.jsonl").read_text(), tmp_path / "receipts.jsonl"
     for match in re.finditer("}", text):
         path.write_text(f'{text[: match.start()]},"paid":1{text[match.start() :]}')
-        with pytest.raises(VerificationError, match=r"'paid'|a field other than"):
+        with pytest.raises(VerificationError, match="paid"):
             list(read_receipts(load_genesis(sample), path))
 
 
@@ -97,29 +97,16 @@ def test_no_object_at_any_depth_may_have_a_field_without_a_proof(tmp_path: Path,
         ("header", "timestamp_ms"),
     ],
 )
-def test_a_carried_proof_of_a_known_configuration_is_verified(index: int, part: str, name: str) -> None:
-    genesis = load_configurations(load_genesis("v2"), SAMPLES / "v2/state")
-    carried = json.loads(json.dumps(genesis.configuration_proofs))
-    add_carried_proofs(genesis, carried)
-    carried[index][part][name] -= 1
-    with pytest.raises(VerificationError):
-        add_carried_proofs(genesis, carried)
-
-
-def test_a_carried_proof_may_have_a_later_header_than_the_known_one() -> None:
-    genesis = load_configurations(load_genesis("v2"), SAMPLES / "v2/state")
-    blocks = [json.loads(line) for line in (SAMPLES / "v2/export.jsonl").read_text().splitlines()]
-    # The block of slot 1 has the index 0, so these follow the known proof's by one slot.
-    anchor = blocks[(proof := genesis.configuration_proofs[0])["header"]["slot"]]
-    block = blocks[proof["header"]["slot"] - genesis.window]
-    commitment = {name: block[name] for name in ("parent_chain_hash", "window_start_ms")}
-    later = {
-        "block_hash": block["block_hash"],
-        "commitment": commitment | {"summary": block["execution"]["summary"]},
-        "header": anchor,
-        "certificate": anchor | anchor["certificate"],
-    }
-    add_carried_proofs(genesis, [proof | later])
+def test_a_carried_proof_of_a_known_configuration_is_verified(tmp_path: Path, index: int, part: str, name: str) -> None:
+    genesis, path = load_configurations(load_genesis("v2"), SAMPLES / "v2/state"), tmp_path / "receipts.jsonl"
+    proofs = [json.loads(item.read_text())["proof"] for item in sorted(SAMPLES.glob("v2/state/configurations/*/*"))]
+    line = json.loads((SAMPLES / "v2/receipts.jsonl").read_text().splitlines()[-1]) | {"configuration_proofs": proofs}
+    path.write_text(json.dumps(line))
+    assert len(list(read_receipts(genesis, path))) == 1
+    proofs[index][part][name] -= 1
+    path.write_text(json.dumps(line))
+    with pytest.raises(VerificationError, match="configuration_proofs"):
+        list(read_receipts(genesis, path))
 
 
 def test_a_later_attestation_confirms_that_of_an_ended_set(tmp_path: Path) -> None:
@@ -136,5 +123,8 @@ def test_an_altered_transfer_signature_is_refused(tmp_path: Path) -> None:
     line = json.loads((SAMPLES / "v2/receipts.jsonl").read_text().splitlines()[0])
     line["transfer"]["signature"] = "11" * 64
     (path := tmp_path / "receipts.jsonl").write_text(json.dumps(line))
-    with pytest.raises(VerificationError):
-        list(read_receipts(load_genesis("v2"), path))
+    reader = read_receipts(load_genesis("v2"), path)
+    transfer, receipt = next(reader)
+    assert transfer.signature.hex() == line["receipt"]["signature"]
+    with pytest.raises(VerificationError, match=r"line 1: transfer\.signature"):
+        next(reader)

@@ -1,14 +1,15 @@
 """Statements, from honest and Byzantine validators."""
 
+from hashlib import sha256
 from itertools import repeat
 
 import pytest
+from proxy import join_frames, split_frames
 
-from delmora import Client, UnavailableError
-from delmora.codec import Reader
-from delmora.statement import ENTRIES_FRAME, PROOF_FRAME, STEP_FRAME, append_step, read_entries
+from delmora import Client, EncodedBody, UnavailableError
 
 CREDITOR = 2
+ENTRIES_FRAME, STEP_FRAME, PROOF_FRAME = 1, 2, 3
 
 
 def list_entries(parts):
@@ -20,8 +21,8 @@ def list_entries(parts):
     ]
 
 
-@pytest.fixture(scope="module")
-def expected(devnet):
+@pytest.fixture(scope="session")
+def expected_entries(devnet):
     """The creditor's statement, with one transfer in each of four slots."""
     entries = []
     with Client(devnet.genesis, devnet.urls) as client:
@@ -33,11 +34,11 @@ def expected(devnet):
     return entries
 
 
-def test_statement_lists_a_range_and_then_follows_the_chain(devnet, expected):
+def test_statement_lists_a_range_and_then_follows_the_chain(devnet, expected_entries):
     with Client(devnet.genesis, devnet.urls) as client:
-        assert list_entries(client.follow_statement(CREDITOR, 1, expected[3][1])) == expected
-        assert list_entries(client.follow_statement(CREDITOR, expected[1][1], expected[2][1])) == expected[1:3]
-        parts = client.follow_statement(3, expected[3][1])
+        assert list_entries(client.follow_statement(CREDITOR, 1, expected_entries[3][1])) == expected_entries
+        assert list_entries(client.follow_statement(CREDITOR, expected_entries[1][1], expected_entries[2][1])) == expected_entries[1:3]
+        parts = client.follow_statement(3, expected_entries[3][1])
         assert next(parts).slots == []
         client.submit_transfers([devnet.sign_transfer(creditor_member=3, amount_minor=7)])
         [transfer] = next(part for part in parts if part.slots).slots[0].transfers
@@ -46,7 +47,7 @@ def test_statement_lists_a_range_and_then_follows_the_chain(devnet, expected):
             next(client.follow_statement(1 << 31))
 
 
-def test_true_transfers_before_the_range_are_refused(devnet, start_proxy, expected):
+def test_true_transfers_before_the_range_are_refused(devnet, start_proxy, expected_entries):
     """A bank that resumes its statement would credit them twice."""
     bodies = []
 
@@ -57,9 +58,9 @@ def test_true_transfers_before_the_range_are_refused(devnet, start_proxy, expect
         return bodies[0]
 
     with Client(devnet.genesis, [start_proxy(replay_first_statement)], timeout_s=0) as client:
-        assert list_entries(client.follow_statement(CREDITOR, expected[0][1], expected[2][1])) == expected[:3]
+        assert list_entries(client.follow_statement(CREDITOR, expected_entries[0][1], expected_entries[2][1])) == expected_entries[:3]
         with pytest.raises(UnavailableError, match="outside the range"):
-            next(client.follow_statement(CREDITOR, expected[2][1], expected[2][1]))
+            next(client.follow_statement(CREDITOR, expected_entries[2][1], expected_entries[2][1]))
 
 
 def omit_entries(frames, index):
@@ -74,13 +75,19 @@ def alter_remittance(frames, index):
     return [*frames[:index], frames[index].replace(b"caf", b"tea"), *frames[index + 1 :]]
 
 
+def compute_step(frame):
+    """Return the step of an entries frame with one transfer."""
+    return frame[1:17] + (1).to_bytes(4) + sha256(sha256(EncodedBody(frame[29:]).body).digest()).digest()
+
+
 def withhold_entries(frames, index):
-    _, step = read_entries(Reader(frames[index][1:]))
-    return [*frames[:index], bytes([STEP_FRAME]) + step, *frames[index + 1 :]]
+    return [*frames[:index], bytes([STEP_FRAME]) + compute_step(frames[index]), *frames[index + 1 :]]
 
 
 def start_after_entries(frames, index):
-    head = append_step(frames[0][23:71], read_entries(Reader(frames[index][1:]))[1])
+    head, step = frames[0][23:71], compute_step(frames[index])
+    head_hash = sha256(b"\x14delmora/v2/statement" + head + step).digest()
+    head = (int.from_bytes(head[:8]) + 1).to_bytes(8) + step[:8] + head_hash
     return [frames[0][:23] + head + frames[0][71:], *frames[index + 1 :]]
 
 
@@ -104,31 +111,29 @@ def repeat_start(frames, _):
         repeat_start,
     ],
 )
-def test_lie_is_detected_and_another_validator_completes_the_statement(devnet, start_proxy, expected, rewrite_frames):
+def test_lie_is_detected_and_another_validator_completes_the_statement(devnet, start_proxy, expected_entries, rewrite_frames):
     def rewrite_body(body):
         if body.startswith(b"{"):
             return body
-        reader, frames = Reader(body), []
-        while not reader.is_finished():
-            frames.append(reader.read_prefixed())
+        frames = split_frames(body)
         index = [frame[0] for frame in frames].index(ENTRIES_FRAME)
-        return (len(frame).to_bytes(4) + frame for frame in rewrite_frames(frames, index))
+        return join_frames(rewrite_frames(frames, index))
 
-    faulty_url, slots = start_proxy(rewrite_body), (expected[0][1], expected[2][1])
+    faulty_url, slots = start_proxy(rewrite_body), (expected_entries[0][1], expected_entries[2][1])
     with Client(devnet.genesis, [faulty_url], timeout_s=0) as client, pytest.raises(UnavailableError):
         next(client.follow_statement(CREDITOR, *slots))
     with Client(devnet.genesis, [faulty_url, devnet.urls[1]]) as client:
-        assert list_entries(client.follow_statement(CREDITOR, *slots)) == expected[:3]
+        assert list_entries(client.follow_statement(CREDITOR, *slots)) == expected_entries[:3]
 
 
-def test_an_empty_entries_frame_is_refused_before_any_proof(devnet, start_proxy, expected):
-    number, slot, _ = expected[0]
+def test_an_empty_entries_frame_is_refused_before_any_proof(devnet, start_proxy, expected_entries):
+    number, slot, _ = expected_entries[0]
 
     def append_empty_frame(body):
         if body.startswith(b"{"):
             return body
         empty = bytes([ENTRIES_FRAME]) + slot.to_bytes(8) + bytes(8) + number.to_bytes(8) + bytes(4)
-        return (len(frame).to_bytes(4) + frame for frame in (Reader(body).read_prefixed(), empty))
+        return join_frames([split_frames(body)[0], empty])
 
     with Client(devnet.genesis, [start_proxy(append_empty_frame)], timeout_s=0) as client:
         with pytest.raises(UnavailableError, match="has no transfer"):

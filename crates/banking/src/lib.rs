@@ -4,14 +4,8 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod amount;
-<<<<<<< HEAD
 pub mod anchors;
-mod batch_record;
-mod batch_search;
-=======
-mod anchors;
 mod batch;
->>>>>>> integration
 mod carried_proofs;
 mod comparison;
 pub mod error;

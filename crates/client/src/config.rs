@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use delmora_types::ValidatorIndex;
+use delmora_types::{Configuration, ValidatorIndex};
 use serde::Deserialize;
 
 /// The API address of one validator.
@@ -15,6 +15,22 @@ pub struct Endpoint {
     pub validator: ValidatorIndex,
     /// The base URL, such as `https://validator-7.example:8000`.
     pub url: String,
+}
+
+impl Endpoint {
+    /// Returns an index for the endpoint at `position` of a list, whose validator is not known.
+    /// Messages omit it, and it shares a region with no other.
+    pub fn make_placeholder_index(position: usize) -> ValidatorIndex {
+        ValidatorIndex(u16::MAX - (position % Configuration::MAX_VALIDATORS) as u16)
+    }
+}
+
+/// Returns how a message names `validator`.
+pub(crate) fn describe_validator(validator: ValidatorIndex) -> String {
+    match usize::from(u16::MAX - validator.0) < Configuration::MAX_VALIDATORS {
+        true => "the validator".into(),
+        false => format!("validator {validator}"),
+    }
 }
 
 /// PEM files for mutual TLS.

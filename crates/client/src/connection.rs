@@ -24,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
+use crate::config::describe_validator;
 use crate::error::RequestError;
 use crate::failover::timing::{MAX_REQUEST_TIMEOUT, REQUEST_TIMEOUT};
 use crate::tls::{DiagnosedStream, TlsClient};
@@ -89,8 +90,9 @@ impl Connection {
     ) -> Result<Self, Error> {
         let build_error = |reason: &str| {
             Error::Config(format!(
-                "url {:?} of validator {} {reason}",
-                endpoint.url, endpoint.validator
+                "url {:?} of {} {reason}",
+                endpoint.url,
+                describe_validator(endpoint.validator)
             ))
         };
         let uri: Uri = endpoint

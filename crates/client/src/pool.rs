@@ -9,6 +9,7 @@ use delmora_types::{Header, Slot};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::config::describe_validator;
 use crate::connection::Connection;
 use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
@@ -121,8 +122,9 @@ impl Pool {
     ) -> String {
         let connection = &self.connections[endpoint];
         format!(
-            "validator {} at {}: {failure}",
-            connection.validator, connection.base_url
+            "{} at {}: {failure}",
+            describe_validator(connection.validator),
+            connection.base_url
         )
     }
 

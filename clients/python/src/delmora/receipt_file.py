@@ -87,14 +87,16 @@ def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
     run_coroutine(append_receipts(Waiter(), file, proofs, None))
 
 
-def read_receipts(genesis: Genesis, path: str | os.PathLike[str]) -> Iterator[Proof]:
+def read_receipts(genesis: Genesis, path: str | os.PathLike[str], *, include_markers: bool = False) -> Iterator[Proof]:
     """Yield each transfer and its receipt after verifying them offline, or raise VerificationError.
 
+    Markers, such as cancellations, are no payments. They are verified, and yielded only with `include_markers`.
     A line of version 1 is not yielded. The error for one that no later line replaces follows the last receipt.
     So does the error for a false `transfer.signature`, whose transfer is yielded without it.
     """
     with open(path, "rb", buffering=0) as file:
         try:
-            yield from _native.ReceiptReader(genesis, file, os.fsencode(path).decode(errors="replace"))
+            proofs = _native.ReceiptReader(genesis, file, os.fsencode(path).decode(errors="replace"))
+            yield from (proof for proof in proofs if include_markers or not proof[0].is_marker)
         finally:
             emit_log_records()

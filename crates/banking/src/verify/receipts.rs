@@ -7,24 +7,15 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-<<<<<<< HEAD
-use delmora_types::{Fingerprints, Hash, Slot, Transfer};
-=======
-use delmora_types::{Fingerprints, GenesisVerifier, Hash, Marker, Slot, Transfer, Verifier};
->>>>>>> integration
+use delmora_types::{Fingerprints, Hash, Marker, Slot, Transfer};
 
 use super::live::{SavedSlot, find_void_slots};
 use crate::amount::Totals;
 use crate::export::{ExportFormat, write_csv_rows};
 use crate::network::Network;
-<<<<<<< HEAD
 use crate::receipt_file::{LineVerifier, iter_complete_lines};
-use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
-=======
-use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
 use crate::results::MAX_LISTED_ROW_COUNT;
 use crate::row_result::{describe_content, describe_key};
->>>>>>> integration
 
 type Fingerprint = [u8; 16];
 
