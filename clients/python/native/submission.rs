@@ -7,11 +7,13 @@ use std::time::Duration;
 use delmora_client::Error;
 use delmora_types::{MemberId, Transfer};
 use tokio::sync::mpsc::unbounded_channel;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::connection::Session;
 use crate::results::Answer;
 use crate::signing::SecretKeys;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the answer for each of `transfers`. It migrates each debtor with a key in `secret_keys` that
 /// needs it, and fails once `timeout` has passed without any answer.
@@ -65,7 +67,9 @@ pub async fn submit_transfers(
                     entry.insert((result, Instant::now()));
                 }
                 match &migrations[&member] {
-                    (Ok(()), ended_at) if sent_at < *ended_at => {
+                    // A validator that lags may not have executed the migration yet.
+                    (Ok(()), ended_at) if ended_at.elapsed() < timeout => {
+                        sleep_until(sent_at + RETRY_INTERVAL).await;
                         unsent_indexes.push_front(index);
                         continue;
                     }

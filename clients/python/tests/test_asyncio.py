@@ -38,7 +38,9 @@ def test_many_tasks_share_a_client_and_one_notifier(devnet, tmp_path):
 def test_a_waiting_call_leaves_the_loop_to_other_tasks(devnet, silent_url):
     async def count_iterations():
         transfer = devnet.sign_transfer()
-        submission = asyncio.create_task(AsyncClient(devnet.genesis, [silent_url], timeout_s=1).submit_transfers([transfer]))
+        submission = asyncio.create_task(
+            AsyncClient(devnet.genesis, [silent_url], timeout_s=1).submit_transfers([transfer])
+        )
         iteration_count = 0
         while not submission.done():
             await asyncio.sleep(0.01)

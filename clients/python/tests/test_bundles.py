@@ -44,11 +44,13 @@ def test_a_saved_signature_is_the_proved_one_or_absent(devnet, tmp_path):
     with Client(devnet.genesis, devnet.urls) as client:
         receipts = [result.receipt for result in client.submit_transfers(signed)]
 
-    proofs = [(SignedTransfer(item.body, b"\x11" * 64), receipt) for item, receipt in zip(signed, receipts, strict=True)]
+    proofs = [
+        (SignedTransfer(item.body, b"\x11" * 64), receipt) for item, receipt in zip(signed, receipts, strict=True)
+    ]
     with path.open("w") as file:
         delmora.write_receipts(file, proofs)
     saved = [transfer for transfer, _ in delmora.read_receipts(devnet.genesis, path)]
-    assert [transfer.signature for transfer in saved] == [*[bytes(64)] * 4, signed[-1].signature]
+    assert [transfer.signature for transfer in saved] == [signed[0].signature, *[bytes(64)] * 3, signed[4].signature]
     assert devnet.run_command("verify", "--receipts", path).endswith("valid receipts: 5\n")
 
 

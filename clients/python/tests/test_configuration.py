@@ -1,6 +1,7 @@
 """The client across the switch to protocol version 4, and changes of the members and of the whole validator set."""
 
 import json
+import re
 import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -90,9 +91,15 @@ def version_3_network(tmp_path, run_command):
     peer_address, api_address = find_free_addresses()
     run_command(f"keygen validator --region eu-west --address {peer_address}")
     run_command("keygen member --id 0")
-    run_command(f"genesis roster --genesis-time {datetime.now(UTC).isoformat()} @@V3@@")
+    run_command(f"genesis roster --genesis-time {datetime.now(UTC).isoformat()}")
     for step in ("deal", "confirm", "finish"):
         run_command(f"genesis {step}")
+    # The ceremony creates only version 4. The error for the changed document names its true id.
+    document = json.loads((tmp_path / "genesis.json").read_text()) | {"version": 3}
+    with pytest.raises(VerificationError, match="network_id") as error:
+        Genesis.from_json(document)
+    [document["network_id"]] = set(re.findall("[0-9a-f]{64}", str(error.value))) - {document["network_id"]}
+    (tmp_path / "genesis.json").write_text(json.dumps(document))
     (tmp_path / "validator.toml").write_text(f"""
         genesis_file = "genesis.json"
         key_file = "validator-key.json"
@@ -130,7 +137,9 @@ def test_a_client_with_the_key_migrates_its_member_after_the_switch(version_3_ne
         with ThreadPoolExecutor() as executor:
             switch = executor.submit(apply_change, run_command, "--protocol-version 4")
             while not switch.done():
-                statuses.add(client.submit_transfers([network.sign_transfer(build_transfer(creditor_member=0))])[0].status)
+                statuses.add(
+                    client.submit_transfers([network.sign_transfer(build_transfer(creditor_member=0))])[0].status
+                )
             switch.result()
         assert statuses == {Status.FINALIZED}
 
@@ -185,7 +194,7 @@ def test_client_follows_a_new_key_and_a_new_validator(version_3_network, run_com
         assert [result.status for result in results] == [Status.FINALIZED, Status.FINALIZED, Status.INDETERMINATE]
         assert "not by the key" in results[2].reason
         assert [applied for block in blocks for applied in block.transfers] == [paid, transfer]
-        assert Network.load_config_file(config_path).genesis.configuration.number == 1
+        assert Network.load_config_file(config_path).genesis.configuration.validator_keys.keys() == {1}
         with (tmp_path / "receipts.jsonl").open("w") as file:
             write_receipts(file, [result.get_proof() for result in results[:2]])
         for source in ("--genesis genesis.json", "--config bank.toml"):

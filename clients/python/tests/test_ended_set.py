@@ -52,8 +52,8 @@ def scene(tmp_path_factory):
     def remove_votes(body):
         if body[:5] != (1).to_bytes(4) + b"\0":
             return body
-        # The certificate has 48 bytes before its signatures.
-        _, offset = read_signatures(body, body.index(encode_header(header)) + HEADER_SIZE + 48)
+        # The certificate has 44 bytes before its signatures.
+        _, offset = read_signatures(body, body.index(encode_header(header)) + HEADER_SIZE + 44)
         assert body[offset] == 0, "the execution proof has no votes"
         votes, end = read_signatures(body, start := offset + 1 + COMMITMENT_SIZE)
         signers[:] = sorted(votes)[-MINORITY_SIZE:]
@@ -131,7 +131,10 @@ def test_retired_keys_prove_no_expiry_to_a_client_without_state(scene):
                 return httpx.Response(200, content=forge_expiry(devnet, transfer, signer_indexes))
 
         proxies = [Proxy(scene.urls[0], intercept_path=forge_response) for _ in range(3)]
-        urls, genesis = [*(proxy.url for proxy in proxies), *honest_urls], Genesis.load(devnet.directory / "genesis.json")
+        urls, genesis = (
+            [*(proxy.url for proxy in proxies), *honest_urls],
+            Genesis.load(devnet.directory / "genesis.json"),
+        )
         with Client(genesis, urls, timeout_s=60 if honest_urls else 3) as client, suppress(UnavailableError):
             return client.submit_transfers([transfer])[0].status
 

@@ -1,6 +1,7 @@
 """When the client retries, moves to another validator, and returns. crates/client/tests has the detailed rules."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
 from itertools import pairwise
@@ -126,7 +127,9 @@ def test_a_lookup_before_the_deadline_waits_for_the_only_current_validator(devne
 
     with devnet.create_client() as client:
         [paid] = client.submit_transfers([devnet.sign_transfer()])
-    with devnet.create_client(*(start_proxy(intercept_path=item) for item in (state_lag, delay_requests("/")))) as client:
+    with devnet.create_client(
+        *(start_proxy(intercept_path=item) for item in (state_lag, delay_requests("/")))
+    ) as client:
         assert client.look_up_transfers(0, [paid.transfer.id])[0].status == Status.FINALIZED
 
 
@@ -167,7 +170,8 @@ def test_access_error_is_immediate_only_if_every_validator_denies_access(devnet,
 def test_open_streams_leave_the_connection_to_other_calls(devnet):
     with devnet.create_client(devnet.urls[0], timeout_s=10) as client:
         followers = [client.follow_statement(7) for _ in range(100)]
-        assert all(next(follower).slots == [] for follower in followers)
+        with ThreadPoolExecutor(len(followers)) as executor:
+            assert all(part.slots == [] for part in executor.map(next, followers))
         assert_submission(client, devnet)
 
 

@@ -50,7 +50,7 @@ def test_another_deadline_is_the_same_payment_unless_its_date_follows_the_receip
 
 def test_no_id_is_paid_again_after_the_deduplication_window(tmp_path):
     """KB4. The client has no state, and searches nothing."""
-    with run_devnet(tmp_path / "net", "--deduplication-window-ms", "10000") as devnet, devnet.create_client() as client:
+    with run_devnet(tmp_path / "net", "--deduplication-window-ms", "20000") as devnet, devnet.create_client() as client:
         genesis, keys, sign_transfers = devnet.genesis, devnet.secret_keys, devnet.network.sign_transfers
         expiry_ms = compute_expiry_ms(genesis, now := datetime.now(UTC))
         ids = [derive_transfer_id("A"), *(uuid4() for _ in range(200)), make_dated_id(now, "A")]

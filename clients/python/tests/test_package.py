@@ -19,7 +19,9 @@ def test_the_stub_matches_the_native_module(tmp_path):
 
 
 def test_both_clients_have_the_same_calls():
-    blocking, asynchronous = ({name for name in dir(item) if name[0] != "_"} for item in (delmora.Client, delmora.AsyncClient))
+    blocking, asynchronous = (
+        {name for name in dir(item) if name[0] != "_"} for item in (delmora.Client, delmora.AsyncClient)
+    )
     assert blocking == asynchronous
 
 
@@ -34,10 +36,15 @@ def test_the_profile_of_the_wheel_unwinds():
 
 
 def list_linked_crates(directory):
-    names = [name for name in tomllib.loads((directory / "Cargo.toml").read_text())["dependencies"] if "delmora" in name]
+    names = [
+        name
+        for name in tomllib.loads((directory / "Cargo.toml").read_text()).get("dependencies", ())
+        if "delmora" in name
+    ]
     paths = (ROOT / WORKSPACE["workspace"]["dependencies"][name]["path"] for name in names)
     return set(names).union(*map(list_linked_crates, paths))
 
 
 def test_the_module_links_no_part_of_the_validator():
-    assert list_linked_crates(PACKAGE) == {"delmora-banking", "delmora-client", "delmora-tcp", "delmora-types"}
+    expected = {f"delmora-{name}" for name in ("banking", "client", "execution", "tcp", "types")}
+    assert list_linked_crates(PACKAGE) == expected

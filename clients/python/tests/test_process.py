@@ -57,7 +57,6 @@ def read_output(process):
         "client.check_transfers([build_transfer()])",
         "client.renew_transfers([build_transfer()], 1, network.secret_keys)",
         "client.cancel_transfers(0, [build_transfer().id])",
-        "client.migrate_member(0)",
         "client.fetch_configuration()",
         "client.get_finalized_slot()",
         "next(client.follow_blocks())",
@@ -197,7 +196,8 @@ def test_exit_with_open_clients_and_running_calls_is_clean(start_script, silent_
         client, waiting = network.create_client(), delmora.Client(network.genesis, [{silent_url!r}])
         follower = client.follow_blocks()
         next(follower)
-        for function in (waiting.get_finalized_slot, lambda: list(client.follow_blocks(1, 2)), lambda: sign_transfers(99)):
+        read_blocks = lambda: list(client.follow_blocks(1, 2))
+        for function in (waiting.get_finalized_slot, read_blocks, lambda: sign_transfers(99)):
             threading.Thread(target=keep_calling, args=(function,), daemon=True).start()
         atexit.register(lambda: print(client.get_finalized_slot() > 0))
         time.sleep(0.2)

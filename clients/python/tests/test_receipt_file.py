@@ -83,7 +83,8 @@ def test_no_object_at_any_depth_may_have_a_field_without_a_proof(tmp_path: Path,
     text, path = (SAMPLES / sample / "receipts.jsonl").read_text(), tmp_path / "receipts.jsonl"
     for match in re.finditer("}", text):
         path.write_text(f'{text[: match.start()]},"paid":1{text[match.start() :]}')
-        with pytest.raises(VerificationError, match="paid"):
+        # A step of a Merkle path is an enum, whose parser names no field.
+        with pytest.raises(VerificationError, match="paid|expected value"):
             list(read_receipts(load_genesis(sample), path))
 
 

@@ -37,7 +37,10 @@ def expected_entries(devnet):
 def test_statement_lists_a_range_and_then_follows_the_chain(devnet, expected_entries):
     with Client(devnet.genesis, devnet.urls) as client:
         assert list_entries(client.follow_statement(CREDITOR, 1, expected_entries[3][1])) == expected_entries
-        assert list_entries(client.follow_statement(CREDITOR, expected_entries[1][1], expected_entries[2][1])) == expected_entries[1:3]
+        assert (
+            list_entries(client.follow_statement(CREDITOR, expected_entries[1][1], expected_entries[2][1]))
+            == expected_entries[1:3]
+        )
         parts = client.follow_statement(3, expected_entries[3][1])
         assert next(parts).slots == []
         client.submit_transfers([devnet.sign_transfer(creditor_member=3, amount_minor=7)])
@@ -58,8 +61,11 @@ def test_true_transfers_before_the_range_are_refused(devnet, start_proxy, expect
         return bodies[0]
 
     with Client(devnet.genesis, [start_proxy(replay_first_statement)], timeout_s=0) as client:
-        assert list_entries(client.follow_statement(CREDITOR, expected_entries[0][1], expected_entries[2][1])) == expected_entries[:3]
-        with pytest.raises(UnavailableError, match="outside the range"):
+        assert (
+            list_entries(client.follow_statement(CREDITOR, expected_entries[0][1], expected_entries[2][1]))
+            == expected_entries[:3]
+        )
+        with pytest.raises(UnavailableError, match="invalid range"):
             next(client.follow_statement(CREDITOR, expected_entries[2][1], expected_entries[2][1]))
 
 
@@ -91,6 +97,11 @@ def start_after_entries(frames, index):
     return [frames[0][:23] + head + frames[0][71:], *frames[index + 1 :]]
 
 
+def insert_empty_entries(frames, index):
+    """The frame has the slot, the timestamp and the first number of the true one."""
+    return [*frames[:index], frames[index][:25] + bytes(4), *frames[index:]]
+
+
 def withhold_proofs(frames, _):
     return [frame for frame in frames if frame[0] != PROOF_FRAME]
 
@@ -107,11 +118,14 @@ def repeat_start(frames, _):
         alter_remittance,
         withhold_entries,
         start_after_entries,
+        insert_empty_entries,
         withhold_proofs,
         repeat_start,
     ],
 )
-def test_lie_is_detected_and_another_validator_completes_the_statement(devnet, start_proxy, expected_entries, rewrite_frames):
+def test_lie_is_detected_and_another_validator_completes_the_statement(
+    devnet, start_proxy, expected_entries, rewrite_frames
+):
     def rewrite_body(body):
         if body.startswith(b"{"):
             return body
@@ -124,17 +138,3 @@ def test_lie_is_detected_and_another_validator_completes_the_statement(devnet, s
         next(client.follow_statement(CREDITOR, *slots))
     with Client(devnet.genesis, [faulty_url, devnet.urls[1]]) as client:
         assert list_entries(client.follow_statement(CREDITOR, *slots)) == expected_entries[:3]
-
-
-def test_an_empty_entries_frame_is_refused_before_any_proof(devnet, start_proxy, expected_entries):
-    number, slot, _ = expected_entries[0]
-
-    def append_empty_frame(body):
-        if body.startswith(b"{"):
-            return body
-        empty = bytes([ENTRIES_FRAME]) + slot.to_bytes(8) + bytes(8) + number.to_bytes(8) + bytes(4)
-        return join_frames([split_frames(body)[0], empty])
-
-    with Client(devnet.genesis, [start_proxy(append_empty_frame)], timeout_s=0) as client:
-        with pytest.raises(UnavailableError, match="has no transfer"):
-            next(client.follow_statement(CREDITOR, slot, slot))
