@@ -40,8 +40,8 @@ not be found again, and a client would have to believe one validator that it was
 ordinary body for the API and the data path, and its receipt proves it. Its effect on the named ids is a list of *extensions*, which blocks already store.
 
 - For each named id, the new entry is permanent. It has the slot and fingerprint of the existing entry or of the import, whichever slot is higher, so the order of imports does not matter.
-- A named slot must precede version 4. An import is all or nothing. Ids that become permanent count against the member's allowance, not its quota.
-- After `#MI`, an import changes nothing. A false import can only leave that member's own id without a receipt.
+- An import ignores an id whose slot does not precede version 4, and is otherwise all or nothing. Every extension counts against the member's allowance, not its quota, also one that only raises a slot: otherwise one member could grow the permanent log without bound.
+- `#MI` takes effect with the outcome `marked` or `conflict`, so a body that took its id cannot block the migration. After it, an import changes nothing. A false import can only leave that member's own id without a receipt.
 
 The design exempts a member that "had sent nothing". The state of version 3 has only the length of a statement, so the exemption is for an empty statement at the
 switch, for members that join later, and for a genesis of version 4. A member that only received submits `#MI` at once.
@@ -61,6 +61,12 @@ In a block of version 4 that is stamped `T`, the first matching row applies.
 
 `ExecutionSummary` keeps its encoding, so receipts and proofs do. The preimage of `schedule_hash` gains one salted hash of the members' counts and the head of the permanent log.
 A record of that log is `previous head ‖ slot ‖ the slot's permanent index updates`, for each slot that has any.
+
+Quotas and allowances are set by `Operation::SetIdLimits`, and are no part of `Configuration`. A field there would change `configuration_hash` in the slots
+between the scheduling and the switch, in which a validator may still roll back to release 0.4.0: the fault of KB295.
+
+A model test compares execution with a map that forgets nothing, across the switch. Its one failure, seed 35, was first taken for a fault of imports. The model had let a
+block see the extensions of its own slot. Nine mutations of the rules each fail a test.
 
 ## Answers
 

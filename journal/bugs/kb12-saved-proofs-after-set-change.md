@@ -42,6 +42,18 @@ No fix without such a cost exists. Once the set has ended, only a quorum's signa
 | Something appends after the function has returned | The program has closed the file, or read its `StringIO`, and perhaps sent the text away |
 | Every receipt has a quorum's signatures | Validators would have to gather and verify twice as many, and a halt would leave its last slots without receipts |
 
-That case of the test is expected to fail.
+**Fixed in protocol version 4,** by a fourth option. Every validator already sends an execution vote; collectors stopped at `f + 1`. They now publish that certificate as before, and a second one when
+they have a quorum, unless the first had one. A quorum of a slot's own set stays valid after that set has ended, like a certified header. So a permanent proof exists one round trip after the receipt, and often with it.
+A receipt in Python keeps a private handle of its Rust client, so `delmora.write_receipts` takes the same path as the method.
 
-**Limit.** An anchor does not exist for 64 slots, so a writer that is killed or meets a halt in that time cannot save it.
+| Rejected | Why |
+|---|---|
+| A quorum in every receipt | The main job would wait for the slowest region that the quorum needs to execute |
+| An attestation on demand | `n` messages for each saved receipt, which a client controls |
+| Accepting `f + 1` old signatures offline | `f + 1` retired keys could then state any outcome (KB13) |
+
+Tests: `a_receipt_gets_the_execution_votes_of_a_quorum_without_its_anchor`, `execution_votes_of_a_replaced_set_need_its_quorum`, and Python's test above, which is no longer expected to fail.
+`assert_ended_set_is_confirmed` now cuts its receipts to `f + 1` signatures to obtain a file of an earlier release.
+The cost is at most one more certificate for each slot and collector; [the measurement](../version-4-cost.md) includes it.
+
+**Limit.** A writer that is killed, or meets a halt, between the receipt and the quorum cannot save the proof. `transfer status --receipts` adds it later.
