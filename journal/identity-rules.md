@@ -65,8 +65,8 @@ A record of that log is `previous head ‖ slot ‖ the slot's permanent index u
 Quotas and allowances are set by `Operation::SetIdLimits`, and are no part of `Configuration`. A field there would change `configuration_hash` in the slots
 between the scheduling and the switch, in which a validator may still roll back to release 0.4.0: the fault of KB295.
 
-A model test compares execution with a map that forgets nothing, across the switch. Its one failure, seed 35, was first taken for a fault of imports. The model had let a
-block see the extensions of its own slot. Nine mutations of the rules each fail a test.
+A model test compares execution with a map that forgets nothing, across the switch. Its one failure, seed 35, was first taken for a fault of imports. The fault was in when
+the model made entries visible. Nine mutations of the rules each fail a test.
 
 ## Answers
 

@@ -236,3 +236,24 @@ A model that wrote none of the product's code committed the schedules as [one co
 
 A simulator campaign on `0811fed` had no failure in 2,000 seeds from 71000000, or in 8 seeds from 72000000 with 100 or more validators.
 The schedule `full`, with 100 validator processes, had no violation in one run on that commit.
+
+## Summary through release 0.4.0
+
+Unless stated, each row is one run. The first is of commit `0097d4d`, release 0.3.1; the last two are of `c95f097` (one overload run of `38712f4`), after it; the others are of `f891f2e`, before release 0.3.0. All have random ids, single signatures, and banks that resend, poll and send conflicts. The checker records throughout, and every audit finished.
+
+| Setting | Faults | Slots | Transfers applied | The checker's violations | Fewest disks with one of the last 24 blocks |
+|---|---|---|---|---|---|
+| 100 validators on their own machines, most with one core, in four regions; MTU 60,000, 4,000 transfers a second, a window of 150 s | A region is down for 60 s and loses five disks; four validators are replaced meanwhile; a halt of 45 s with 12 restarts; a disk lost after a window; a power loss of all during coin views | 1,029 | 1,013,626 | 0 | 100 of 104; the other four had retired |
+| 8 validators on one machine, 1,500 a second, a window of 60 s | The same, shortened: one lost disk, two replacements, a halt of 15 s, a kill of all | 505 | 163,253 | 0 | 10 of 10 |
+| The same with a window of 40 s; coin views decide every slot | A lost disk, rotating kills and pauses, a halt of 10 s, a kill of all | 607 | 200,231 | 0 | 8 of 8 |
+| 8 validators, 1,000 a second, a window of 40 s | A halt and a kill of all while three validators are being replaced | 485 | 104,146 | 0 | 11 of 11 |
+| The same with a window of 20 s | Outages and a halt that outlast the window, two lost disks, a kill of all | 710 | 153,366 | 0 | 8 of 8 |
+| 100 validators on one machine without network delays, 500 a second, blocks of 100 kB, a window of 150 s ([`full`](../docs/checker.md#the-schedule-for-one-machine)) | A region is down for 30 s and loses five disks; four validators are replaced meanwhile; five restores from backup; rotating kills and pauses; one member offers twice the capacity; a halt of 30 s with ten restarts and a lost disk; a kill of all | 1,335 | 189,208 | 0 | 100 of 100 |
+| 8 validators, blocks of 100 kB, surges of up to 2.4 times their capacity, a window of 60 s; the checker is the largest bank (`overload`, three runs) | A kill, a lost disk, a halt of 12 s, a kill of all | 498, 501, 500 | 198,576, 193,045, 197,214 | 0 | 8 of 8 |
+
+On release 0.4.0 (`0811fed`), one more run of `full` had no violation.
+
+In the first run every transfer of the load got a definite answer, and none expired. Coin views decided 54 slots, all of them sampled ones.
+Blocks decided 1,139 of the checker's 1,241 `pending` answers; the deadlines of the others passed before their validator had been live for 10 s.
+
+The power loss drops unsynced page cache but keeps direct writes, which the WAL and the archive use. It shows that a write precedes its vote; only the simulated disk would catch a missing fsync.

@@ -49,7 +49,7 @@ def test_every_named_fault_test_exists():
 
 
 def test_every_known_issue_names_a_test_that_is_expected_to_fail():
-    section = read_prose(ROOT / "README.md").split("## Known issues")[1]
+    section = read_prose(ROOT / "docs/known-issues.md")
     cells = re.findall(r"^\| KB.*\| (.+) \|$", section, flags=re.MULTILINE)
     assert len(cells) == section.count("\n| KB") > 0
     expected_failures = {

@@ -1,0 +1,15 @@
+# KB405: a post-dated UUIDv7 of version 3 is paid again before its member migrates
+
+Found by a model in the design of version 4. Open.
+
+**Cause.** Version 3 ignores a UUIDv7's time, and forgets the id a window after its use. If that time lies after the switch, version 4 sees a dated id in its range without an entry.
+
+| Option | Why not |
+|---|---|
+| Refuse every dated id until the member has migrated | Every member would stall at the switch |
+| Refuse them from one window after the switch | It leaves ids whose time is in that window, and stalls a member that never needed a migration |
+| Read version 3's history during execution | The outcome would depend on history that a validator may lack |
+
+The migration imports such ids, so the exposure ends with it.
+
+**Test.** `a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid_again` is expected to fail.
