@@ -10,7 +10,7 @@ use delmora_core::{
     StopReason, SyncId, VoteRouting,
 };
 use delmora_execution::MemoryLedger;
-use delmora_types::{Manifest, Slot, ValidatorIndex};
+use delmora_types::{Assertion, Manifest, Slot, ValidatorIndex};
 
 use crate::peers::*;
 
@@ -27,6 +27,8 @@ pub struct Harness {
     /// An fsync waits for [`Self::complete_sync`].
     pub is_disk_stalled: bool,
     pub stop_reasons: Vec<StopReason>,
+    /// The assertions whose check the replica has started.
+    pub checked_assertions: Vec<Assertion>,
     pub ingress: Ingress,
     pub replica: Replica,
     now_ms: u64,
@@ -77,6 +79,7 @@ impl Harness {
             durable_records,
             is_disk_stalled: false,
             stop_reasons: Vec::new(),
+            checked_assertions: Vec::new(),
             ingress,
             replica: restorer.finish(false).0,
             now_ms,
@@ -239,6 +242,7 @@ impl Harness {
                         self.ledger.append_block(block).into(),
                         self.ledger.state.clone().into(),
                     )),
+                    Action::CheckAssertion(_, assertion) => self.checked_assertions.push(assertion),
                     Action::Stop(reason) => self.stop_reasons.push(reason),
                     _ => {}
                 }

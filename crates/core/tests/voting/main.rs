@@ -1,5 +1,6 @@
 //! The voting rules of `docs/protocol.md`, each as a script against one replica of four.
 
+mod attestations;
 mod coin_views;
 mod conflicts;
 mod every_view;

@@ -5,6 +5,7 @@ mod data_path;
 mod fault_cases;
 mod isolation;
 mod leader_attacks;
+mod markers;
 mod mutations;
 mod pending;
 mod reconfiguration;
