@@ -25,8 +25,10 @@ const VOTE_RETRY_DELAYS_MS: [u64; 6] = [0, 25, 75, 200, 500, 1_200];
 /// A quorum's proof of one slot's chain hash.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged)]
-pub(crate) enum Anchor {
+pub enum Anchor {
+    /// The certified header one window later.
     Header(ChainProof),
+    /// The proof of the slot with the execution votes of a quorum.
     Slot(Arc<SlotProof>),
 }
 
@@ -36,6 +38,22 @@ impl Anchor {
         match self {
             Self::Header(proof) => proof.get_signed_slot().saturating_sub(window),
             Self::Slot(proof) => proof.header.slot,
+        }
+    }
+
+    /// Returns `proof`, whose slot this anchors, without its `f + 1` signatures. A slot of protocol
+    /// version 1 has no anchor.
+    pub fn build_permanent_proof(self, proof: &SlotProof) -> Option<SlotProof> {
+        match self {
+            Self::Slot(permanent) => Some(Arc::unwrap_or_clone(permanent)),
+            Self::Header(anchor) => Some(SlotProof {
+                execution: ExecutionProof::Chain {
+                    commitment: *proof.get_commitment()?,
+                    steps: Vec::new(),
+                    proof: anchor.into(),
+                },
+                ..proof.clone()
+            }),
         }
     }
 
@@ -86,16 +104,19 @@ fn report_missing_anchor(slot: Slot, cause: &str) {
 }
 
 /// Fetches anchors, and waits for those that do not exist yet.
-pub(crate) struct AnchorSource<'a> {
+pub struct AnchorSource<'a> {
     client: &'a Client,
     verifier: &'a ProofVerifier,
     finalized_slot: Slot,
     /// Whether a slot had no quorum of votes in time. Later ones then wait for their headers too.
     has_missed_votes: bool,
     has_failed: bool,
+    /// Whether a wait for a header is announced on standard error.
+    pub is_verbose: bool,
 }
 
 impl<'a> AnchorSource<'a> {
+    /// `verifier` must be that of `client`.
     pub fn new(client: &'a Client, verifier: &'a ProofVerifier) -> Self {
         Self {
             client,
@@ -103,18 +124,28 @@ impl<'a> AnchorSource<'a> {
             has_missed_votes: false,
             finalized_slot: Slot(0),
             has_failed: false,
+            is_verbose: true,
         }
     }
 
-    /// Returns the first anchor of `slot` to exist, or `None` like [`Self::fetch_header`].
-    pub async fn fetch_anchor(&mut self, slot: Slot) -> Option<Anchor> {
+    /// Returns the first anchor of `slot` to exist.
+    pub async fn wait_for_anchor(&mut self, slot: Slot) -> Result<Anchor> {
         if !self.has_missed_votes
             && let Some(proof) = self.wait_for_quorum_votes(slot).await
         {
-            return Some(Anchor::Slot(proof));
+            return Ok(Anchor::Slot(proof));
         }
         self.has_missed_votes = true;
-        self.fetch_header(slot).await.map(Anchor::Header)
+        self.wait_for_header(slot).await.map(Anchor::Header)
+    }
+
+    /// Like [`Self::wait_for_anchor`], but returns `None` from the first failure on, which it reports.
+    pub(crate) async fn fetch_anchor(&mut self, slot: Slot) -> Option<Anchor> {
+        if self.has_failed {
+            return None;
+        }
+        let result = self.wait_for_anchor(slot).await;
+        self.report_failure(slot, result)
     }
 
     async fn wait_for_quorum_votes(&self, slot: Slot) -> Option<Arc<SlotProof>> {
@@ -133,11 +164,15 @@ impl<'a> AnchorSource<'a> {
     }
 
     /// Returns `None` from the first failure on, which it reports: the file is valid without anchors.
-    pub async fn fetch_header(&mut self, slot: Slot) -> Option<ChainProof> {
+    pub(crate) async fn fetch_header(&mut self, slot: Slot) -> Option<ChainProof> {
         if self.has_failed {
             return None;
         }
-        let result = self.wait_for_anchor(slot).await;
+        let result = self.wait_for_header(slot).await;
+        self.report_failure(slot, result)
+    }
+
+    fn report_failure<T>(&mut self, slot: Slot, result: Result<T>) -> Option<T> {
         if let Err(error) = &result {
             self.has_failed = true;
             report_missing_anchor(slot, &error.to_string());
@@ -146,7 +181,7 @@ impl<'a> AnchorSource<'a> {
     }
 
     /// Flushes a complete file, then appends the [`AnchorLine`] of `slots`. SIGINT ends the wait.
-    pub async fn append_anchor_line(
+    pub(crate) async fn append_anchor_line(
         &mut self,
         slots: BTreeSet<Slot>,
         mut encoder: LineEncoder,
@@ -169,7 +204,7 @@ impl<'a> AnchorSource<'a> {
         Ok(writer.write_all(&buffer)?)
     }
 
-    async fn wait_for_anchor(&mut self, slot: Slot) -> Result<ChainProof> {
+    async fn wait_for_header(&mut self, slot: Slot) -> Result<ChainProof> {
         let anchoring_slot = slot + self.client.get_genesis().get_parameters().window;
         let (mut advanced_at, mut is_announced) = (Instant::now(), false);
         while self.finalized_slot < anchoring_slot {
@@ -182,7 +217,7 @@ impl<'a> AnchorSource<'a> {
                     advanced_at.elapsed() < STALL_TIMEOUT,
                     "the chain stands at slot {finalized_slot}"
                 );
-                if !std::mem::replace(&mut is_announced, true) {
+                if self.is_verbose && !std::mem::replace(&mut is_announced, true) {
                     print_diagnostic!(
                         "waiting for slot {anchoring_slot}, which makes the saved proofs permanent"
                     );
@@ -194,19 +229,10 @@ impl<'a> AnchorSource<'a> {
     }
 
     /// Returns `proof` with an anchor in place of its `f + 1` signatures, if it has those.
-    pub async fn anchor_slot_proof(&mut self, proof: &SlotProof) -> Option<SlotProof> {
-        let commitment = (proof.get_commitment()).filter(|_| !self.verifier.is_permanent(proof))?;
-        let anchor = match self.fetch_anchor(proof.header.slot).await? {
-            Anchor::Header(anchor) => anchor,
-            Anchor::Slot(permanent) => return Some(Arc::unwrap_or_clone(permanent)),
-        };
-        Some(SlotProof {
-            execution: ExecutionProof::Chain {
-                commitment: *commitment,
-                steps: Vec::new(),
-                proof: anchor.into(),
-            },
-            ..proof.clone()
-        })
+    pub(crate) async fn anchor_slot_proof(&mut self, proof: &SlotProof) -> Option<SlotProof> {
+        if proof.get_commitment().is_none() || self.verifier.is_permanent(proof) {
+            return None;
+        }
+        (self.fetch_anchor(proof.header.slot).await?).build_permanent_proof(proof)
     }
 }

@@ -4,7 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod amount;
-mod anchors;
+pub mod anchors;
 mod batch;
 mod carried_proofs;
 mod comparison;
