@@ -1,29 +1,25 @@
 """A client of the Delmora Settlement Network that verifies every answer against genesis."""
 
-from .block import Block
+from ._native import VERSION as __version__
+from ._native import EncodedBody, Receipt, SignedTransfer, derive_transfer_id, generate_transfer_id
+from .async_client import AsyncClient, TlsFiles
 from .client import Client
-from .codec import VerificationError
-from .configuration import Configuration
-from .deadline import compute_expiry_ms
-from .execution import Outcome
-from .genesis import Genesis
-from .history import load_configurations, trust_configuration
+from .errors import AccessError, UnavailableError, VerificationError
+from .genesis import Configuration, Genesis, load_configurations, trust_configuration
 from .network import Network
-from .pool import AccessError, UnavailableError
-from .receipt import Receipt
 from .receipt_file import read_receipts, write_receipts
-from .response import Status
-from .statement import StatementPart, StatementSlot
-from .transfer import EncodedBody, SignedTransfer, Transfer, derive_transfer_id, generate_transfer_id, sign_transfers
-from .verdict import Result
+from .records import Block, Header, Outcome, Result, StatementPart, StatementSlot, Status
+from .transfer import Transfer, compute_expiry_ms, make_dated_id, sign_transfers
 
 __all__ = [
     "AccessError",
+    "AsyncClient",
     "Block",
     "Client",
     "Configuration",
     "EncodedBody",
     "Genesis",
+    "Header",
     "Network",
     "Outcome",
     "Receipt",
@@ -32,13 +28,16 @@ __all__ = [
     "StatementPart",
     "StatementSlot",
     "Status",
+    "TlsFiles",
     "Transfer",
     "UnavailableError",
     "VerificationError",
+    "__version__",
     "compute_expiry_ms",
     "derive_transfer_id",
     "generate_transfer_id",
     "load_configurations",
+    "make_dated_id",
     "read_receipts",
     "sign_transfers",
     "trust_configuration",

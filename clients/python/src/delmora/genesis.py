@@ -1,52 +1,35 @@
 """The trusted description of a network, and the configurations that are proved to follow from it."""
 
 import json
-from bisect import bisect_right
-from collections.abc import Set
+from dataclasses import dataclass, field
+from functools import cached_property
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
-from .codec import SignerError, VerificationError, require
-from .configuration import Configuration, ValidatorSet
-
-ENDED_SET = (
-    "the proof has only f + 1 signatures of a validator set that has ended; look the transfer up again, "
-    "or refresh a file with `delmora transfer status FILE --receipts FILE`"
-)
+from . import _native
 
 
-class Genesis:
-    """`configuration` is the latest proved one. Clients and readers of files advance it."""
+@dataclass(frozen=True)
+class Configuration:
+    """The keys and rules that a slot runs under. `document` has the form of GET /v1/configuration."""
 
-    def __init__(self, configuration: Configuration) -> None:
-        self.network_id, self.configuration = configuration.hash, configuration
-        self.initial_configuration = configuration
-        self.window: int = configuration.document["parameters"]["window"]
-        self.genesis_time_ms: int = configuration.document["parameters"]["genesis_time_ms"]
-        self.slot_interval_ms: int = configuration.document["parameters"]["slot_interval_ms"]
-        # The highest value of any known configuration.
-        self.highest_max_block_bytes: int = configuration.document["parameters"]["max_block_bytes"]
-        self.validator_sets = [ValidatorSet(self.network_id, configuration.validator_keys, 0)]
-        # f + 1 signers must belong to one of the sets from this index on. Only a saved file's proofs leave it behind.
-        self.attester_index = 0
-        self.has_client = False
-        # The number and hash of a configuration without whose proof nothing verifies.
-        self.trusted_configuration: tuple[int, bytes] = (0, self.network_id)
-        self.configuration_proofs: list[dict[str, Any]] = []
-        self.proof_directory: Path | None = None
-        # The lowest and highest verified slot that commit to a later configuration.
-        self.outdated_slots: tuple[int, int] | None = None
-        # The window of the expiries that were computed while only protocol version 1 was known.
-        self.assumed_window_ms: int | None = None
+    document: dict[str, Any] = field(repr=False)
+    hash: bytes
+    number: int
+    first_slot: int
+    protocol_version: int
+    deduplication_window_ms: int
+    max_faults: int
+    validator_keys: dict[int, bytes]
+    member_keys: dict[int, bytes]
+    suspended_members: frozenset[int]
 
-    @property
-    def max_faults(self) -> int:
-        return self.validator_sets[-1].max_faults
 
-    @property
-    def deduplication_window_ms(self) -> int:
-        return self.configuration.deduplication_window_ms
+class Genesis(_native.Verifier):
+    """`configuration` is the latest proved one. Clients advance it."""
+
+    _configuration: Configuration | None = None
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -55,41 +38,67 @@ class Genesis:
 
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
-        try:
-            version = document["version"]
-            require(version in (1, 2, 3), f"genesis version {version} is not supported")
-            fields = {"number": 0, "first_slot": 1, "protocol_version": version, "version_2_slot": int(version > 1)}
-            configuration = Configuration.from_json(document | fields)
-            require(configuration.hash.hex() == document["network_id"], "network_id does not match the genesis content")
-        except KeyError as error:
-            raise VerificationError(f"genesis lacks the field {error}") from error
-        is_numbered = list(configuration.validator_keys) == list(range(len(document["validators"])))
-        require(is_numbered, "the validators of the genesis are not numbered from 0")
-        return cls(configuration)
+        """Return the genesis in the parsed content of a genesis.json, or raise VerificationError."""
+        return cls(json.dumps(document))
 
-    def get_signers(self, slot: int) -> ValidatorSet:
-        return self.validator_sets[bisect_right(self.validator_sets, slot, key=lambda signers: signers.first_slot) - 1]
-
-    def has_trusted_configuration(self) -> bool:
-        return self.configuration.number >= self.trusted_configuration[0]
-
-    def require_trusted_configuration(self) -> None:
-        message = f"no proof leads to trusted_configuration {self.trusted_configuration[0]} yet"
-        require(self.has_trusted_configuration(), message, SignerError)
-
-    def require_attesters(self, indexes: Set[int]) -> None:
-        """Require f + 1 of the latest known set, since that many keys of an ended set may be compromised."""
-        sets = self.validator_sets[self.attester_index :]
-        require(
-            any(len(indexes & signers.keys.keys()) > signers.max_faults for signers in sets), ENDED_SET, SignerError
+    def _build_configuration(self, *, is_initial: bool) -> Configuration:
+        text, configuration_hash, window_ms, max_faults = self._describe_configuration(is_initial)
+        document = json.loads(text)
+        return Configuration(
+            document,
+            configuration_hash,
+            document["number"],
+            document["first_slot"],
+            document["protocol_version"],
+            window_ms,
+            max_faults,
+            {validator["index"]: bytes.fromhex(validator["public_key"]) for validator in document["validators"]},
+            {member["id"]: bytes.fromhex(member["public_key"]) for member in document["members"]},
+            frozenset(member["id"] for member in document["members"] if member.get("is_suspended")),
         )
 
-    def record_commitment(self, slot: int, configuration_hash: bytes) -> None:
-        if slot >= self.configuration.first_slot and configuration_hash != self.configuration.hash:
-            first_slot, last_slot = self.outdated_slots or (slot, slot)
-            self.outdated_slots = min(first_slot, slot), max(last_slot, slot)
+    @cached_property
+    def initial_configuration(self) -> Configuration:
+        return self._build_configuration(is_initial=True)
 
-    def is_outdated(self) -> bool:
-        """Return whether a later configuration has its proof by now, or, after version 1, is already in force."""
-        slots = self.outdated_slots
-        return slots is not None and (slots[0] + self.window <= slots[1] or self.configuration.protocol_version == 1)
+    @property
+    def configuration(self) -> Configuration:
+        if self._configuration is None or self._configuration.number != self._get_configuration_number():
+            self._configuration = self._build_configuration(is_initial=False)
+        return self._configuration
+
+    @property
+    def network_id(self) -> bytes:
+        return self.initial_configuration.hash
+
+    @property
+    def genesis_time_ms(self) -> int:
+        return int(self.initial_configuration.document["parameters"]["genesis_time_ms"])
+
+    @property
+    def slot_interval_ms(self) -> int:
+        return int(self.initial_configuration.document["parameters"]["slot_interval_ms"])
+
+    @property
+    def window(self) -> int:
+        return int(self.initial_configuration.document["parameters"]["window"])
+
+    @property
+    def max_faults(self) -> int:
+        return self.configuration.max_faults
+
+    @property
+    def deduplication_window_ms(self) -> int:
+        return self.configuration.deduplication_window_ms
+
+
+def load_configurations(genesis: Genesis, state_directory: str | PathLike[str]) -> Genesis:
+    """Add the configurations in `state_directory` to `genesis`, have clients store later ones there, and return it."""
+    genesis._set_state_directory(Path(state_directory).absolute())
+    return genesis
+
+
+def trust_configuration(genesis: Genesis, number: int, configuration_hash: str) -> Genesis:
+    """Have `genesis` verify nothing until proofs lead to this configuration, and return it."""
+    genesis._set_trusted_configuration(json.dumps({"number": number, "hash": configuration_hash}))
+    return genesis

@@ -40,7 +40,10 @@ impl EvidenceVerifier for (&Configuration, &dyn Verifier) {
     }
 
     fn get_switch_slot(&self) -> Option<Slot> {
-        (self.0.get_protocol_version() >= 4).then(|| self.0.get_first_slot())
+        self.0
+            .get_rules()
+            .has_permanent_ids()
+            .then(|| self.0.get_first_slot())
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
@@ -90,6 +93,17 @@ fn compute_validity_ms(parameters: &Parameters) -> u64 {
     window_ms - window_ms / 8
 }
 
+/// The date since which a use of a payment's id is that payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FirstDate {
+    /// The one that the attempt's deadline implies. Without a deadline there is none.
+    Implied,
+    /// The date of a payment that has had no earlier one.
+    Stated(u64),
+    /// The first date of a renewed payment, whose earlier attempts may have had any deadline.
+    Renewed(u64),
+}
+
 /// A body that used an id, as it compares with one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IdUse {
@@ -121,11 +135,11 @@ impl IdUse {
     }
 
     /// Returns what this use means for the payment of `claim`, provided that the id has no other use
-    /// (I3). `first_date_ms` is the payment's earliest date; by default, the one that its deadline implies.
+    /// (I3).
     pub fn classify_payment(
         &self,
         claim: AbsenceClaim,
-        first_date_ms: Option<u64>,
+        first_date: FirstDate,
         parameters: &Parameters,
     ) -> Verdict {
         if self.is_cancellation {
@@ -138,20 +152,24 @@ impl IdUse {
         if self.expires_at_ms == claim.expires_at_ms || claim.key.get_kind() != IdKind::Permanent {
             return Verdict::Finalized;
         }
-        let date_ms = first_date_ms.or_else(|| {
-            (![0, AbsenceClaim::UNKNOWN_EXPIRY].contains(&claim.expires_at_ms))
-                .then(|| compute_implied_date_ms(claim.expires_at_ms, parameters))
-        });
-        // If the signer's clock is ahead, an attempt is stamped before its own date. Its deadline then shows
-        // that date, although a stated deadline of an earlier payment can be as late.
-        let precedes_date = |date_ms: u64| {
-            let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
-            let lead_ms = date_ms.saturating_sub(self.timestamp_ms);
-            lead_ms > 0
-                && self.expires_at_ms != deadline_ms
-                && (self.expires_at_ms < deadline_ms || lead_ms > MAX_CLOCK_LEAD_MS)
+        let date_ms = match (first_date, claim.expires_at_ms) {
+            (FirstDate::Stated(date_ms) | FirstDate::Renewed(date_ms), _) => date_ms,
+            (FirstDate::Implied, 0 | AbsenceClaim::UNKNOWN_EXPIRY) => return Verdict::Finalized,
+            (FirstDate::Implied, deadline_ms) => compute_implied_date_ms(deadline_ms, parameters),
         };
-        match date_ms.is_some_and(precedes_date) {
+        let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
+        let precedes_date = if self.timestamp_ms < date_ms {
+            // If the signer's clock is ahead, an attempt is stamped before its own date. Its deadline then
+            // shows that date, although a stated deadline of an earlier payment can be as late.
+            self.expires_at_ms < deadline_ms
+                || self.expires_at_ms > deadline_ms
+                    && date_ms - self.timestamp_ms > MAX_CLOCK_LEAD_MS
+        } else {
+            // Yesterday's payment can take effect today.
+            matches!(first_date, FirstDate::Stated(_))
+                && (1..deadline_ms.min(claim.expires_at_ms)).contains(&self.expires_at_ms)
+        };
+        match precedes_date {
             true => Verdict::Duplicate,
             false => Verdict::Finalized,
         }
@@ -261,8 +279,11 @@ impl TransferResult {
         receipt.verify_inclusion(applied)?;
         verifier.verify_slot_proof(receipt)?;
         let parameters = &verifier.get_parameters();
-        let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted)
-            .classify_payment(claim, None, parameters);
+        let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted).classify_payment(
+            claim,
+            FirstDate::Implied,
+            parameters,
+        );
         if verdict == Verdict::Finalized
             || receipt.proves_only_use(applied, verifier)
             || receipt.decides_claim(applied, claim, parameters)

@@ -60,7 +60,8 @@ fn f_validators_of_a_grown_set_prove_nothing_with_the_threshold_of_the_old_one()
     let (chain, old_block, anchoring_block) = change_set(0, 3);
     let history = &chain.history;
     assert_error_contains(verify_absence(&chain, history, &[0, 1]), "at least 3");
-    assert_eq!(verify_absence(&chain, history, &[0, 1, 6]), Ok(()));
+    assert_error_contains(verify_absence(&chain, history, &[0, 1, 2, 6]), "expected 5");
+    assert_eq!(verify_absence(&chain, history, &[0, 1, 2, 3, 6]), Ok(()));
     assert_eq!(
         history.verify_slot_proof(&chain.network.prove_slot(&old_block)),
         ENDED_SET
@@ -110,12 +111,36 @@ fn a_checkpoint_of_a_replaced_set_needs_its_quorum() {
 }
 
 #[test]
+fn execution_votes_of_a_replaced_set_need_its_quorum() {
+    let (chain, old_block, _) = change_set(4, 4);
+    let (link, block_hash) = (old_block.link, old_block.block.get_block_hash());
+    let message =
+        build_execution_message(&chain.network_id, link.slot, &block_hash, &link.chain_hash);
+    for (signers, expected) in [(&[0, 1][..], ENDED_SET), (&[0, 1, 3], Ok(()))] {
+        let execution = ExecutionProof::Votes {
+            commitment: old_block.get_commitment().unwrap(),
+            signatures: sign_message(&chain, &message, signers),
+        };
+        let slot_proof = SlotProof::new(&old_block, execution);
+        assert_eq!(chain.history.verify_slot_proof(&slot_proof), expected);
+    }
+}
+
+#[test]
 fn old_votes_count_while_f_plus_1_of_their_signers_remain() {
     for (removed_count, expected) in [(0, Ok(())), (1, ENDED_SET)] {
         let (chain, old_block, _) = change_set(removed_count, 1);
         let votes = chain.network.prove_slot(&old_block);
         assert_eq!(chain.history.verify_slot_proof(&votes), expected);
-        assert_eq!(verify_absence(&chain, &chain.history, &[0, 1]), expected);
+        // An absence needs a quorum (T1).
+        let no_quorum = Err(Error::NoQuorum {
+            signer_count: 2,
+            quorum: 4,
+        });
+        assert_eq!(
+            verify_absence(&chain, &chain.history, &[0, 1]),
+            expected.and(no_quorum)
+        );
     }
 }
 
