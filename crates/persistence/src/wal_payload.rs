@@ -62,8 +62,8 @@ pub(crate) fn build_payloads(
 
 #[cfg(test)]
 mod tests {
-    use delmora_core::RejoinState;
     use delmora_core::message::*;
+    use delmora_core::{FloorOverride, OverrideStatus, RejoinState};
     use delmora_types::*;
 
     use super::*;
@@ -150,6 +150,21 @@ mod tests {
                 },
             )]),
         ]
+    }
+
+    #[test]
+    fn the_encoding_of_an_override_is_unchanged() {
+        let record = Record::Override(FloorOverride {
+            slot: Slot(1),
+            time_ms: 2,
+            status: OverrideStatus::Disputed,
+        });
+        let mut encoding = Vec::new();
+        Payload::Record(record).encode(&mut encoding);
+        assert_eq!(
+            encoding,
+            [12, 1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1]
+        );
     }
 
     /// The sample data directories lack the records of a fallback, so every kind is pinned here.

@@ -10,9 +10,13 @@ use std::time::{Duration, Instant, SystemTime};
 use delmora_client::{
     Client, ClientConfig, Endpoint, ProofVerifier, Resolution, generate_transfer_id,
 };
-use delmora_node::{Config, Validator, initialize_data_directory};
+use delmora_node::{
+    Config, OperatorRequest, Resume, Validator, initialize_data_directory,
+    list_runtime_record_paths, send_operator_request,
+};
 use delmora_storage::LedgerOptions;
 use delmora_types::api::Status;
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{MemberId, Parameters, Slot, Transfer, TransferBody, ValidatorIndex};
 use tempfile::TempDir;
@@ -121,6 +125,31 @@ impl Cluster {
         }
     }
 
+    /// Runs the `delmora resume` that the validator prints after a long outage, until it is ready.
+    pub async fn resume_until_ready(&self, index: usize) {
+        wait_until(async || {
+            let readiness = self.fetch_text(index, "/readyz").await;
+            if readiness.contains("past the last block") {
+                let command = readiness.split('`').nth(1).unwrap();
+                let words: Vec<_> = command.split(' ').collect();
+                let [slot, chain_hash, _] = words.last_chunk().unwrap();
+                let request = OperatorRequest::Resume(Resume {
+                    slot: Slot(slot.parse().unwrap()),
+                    chain_hash: chain_hash.parse().unwrap(),
+                    time_ms: get_unix_time_ms(),
+                });
+                // The slot can advance meanwhile, and the next attempt has the new one.
+                let _ = send_operator_request(&self.get_data_path(index), request, WAIT_TIMEOUT);
+            }
+            let status = self.fetch_text(index, "/v1/status").await;
+            status
+                .contains(r#""state":"ready""#)
+                .then_some(())
+                .ok_or(readiness)
+        })
+        .await;
+    }
+
     pub async fn spawn_validator(&mut self, index: usize) {
         let (config, defaults) = (self.configs[index].clone(), self.ledger_defaults.clone());
         let ((shutdown, stopped), (started, address)) = (oneshot::channel(), oneshot::channel());
@@ -158,6 +187,16 @@ impl Cluster {
         let threads = validators.map(|validator| (validator.shutdown.send(()), validator.thread));
         for (_, thread) in threads.collect::<Vec<_>>() {
             assert!(thread.join().is_ok() || thread::panicking());
+        }
+    }
+
+    /// Deletes the runtime records of the stopped validators, as a boot of their hosts does.
+    pub fn reboot_hosts(&self) {
+        let network_id = self.network.genesis.get_network_id();
+        for keys in &self.network.validator_keys {
+            for path in list_runtime_record_paths(&network_id, &keys.get_public_key()) {
+                let _ = fs::remove_file(path);
+            }
         }
     }
 
@@ -286,5 +325,6 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.stop_validators(0..VALIDATOR_COUNT);
+        self.reboot_hosts();
     }
 }

@@ -287,6 +287,7 @@ async fn validator_stops_when_its_peers_have_certified_another_chain() {
     let slot = cluster.finalize_transfer(0, &cluster.sign_transfer()).await;
     cluster.stop_validators(0..VALIDATOR_COUNT);
 
+    cluster.reboot_hosts();
     // A false first start makes a quorum sign every slot again, without the transfer.
     for config in &cluster.configs[1..] {
         fs::remove_dir_all(&config.data_dir).unwrap();

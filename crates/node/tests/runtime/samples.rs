@@ -17,7 +17,12 @@ const TRANSFERS_FILE: &str = "transfers.json";
 async fn start_sample(cluster: &mut Cluster) -> Transfer {
     let content = fs::read(cluster.directory.path().join(TRANSFERS_FILE)).unwrap();
     let [finalized, pending]: [Transfer; 2] = serde_json::from_slice(&content).unwrap();
-    cluster.start_validators(0..VALIDATOR_COUNT).await;
+    for index in 0..VALIDATOR_COUNT {
+        cluster.spawn_validator(index).await;
+    }
+    for index in 0..VALIDATOR_COUNT {
+        cluster.resume_until_ready(index).await;
+    }
     for index in 0..VALIDATOR_COUNT {
         cluster.wait_for_finality(index, &finalized).await;
         let metrics = cluster.fetch_text(index, "/metrics").await;
@@ -48,14 +53,24 @@ fn load_sample(name: &str) -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn version_1_sample_starts() {
-    check_sample(&mut load_sample("network-v1")).await;
+async fn version_1_and_2_samples_are_served_read_only() {
+    for name in ["network-v1", "network-v2"] {
+        let mut cluster = load_sample(name);
+        start_sample(&mut cluster).await;
+        let slot = cluster.fetch_status(0).await.finalized_slot;
+        for index in 0..VALIDATOR_COUNT {
+            let advice = "run release 0.4.0, and switch the network to version 3 first";
+            cluster.wait_for_text(index, "/readyz", advice).await;
+        }
+        cluster.wait_for_text(0, "/readyz", "halted").await;
+        assert_eq!(cluster.fetch_status(0).await.finalized_slot, slot);
+    }
 }
 
 /// These samples' pending transfer has a deadline, after which it cannot be finalized.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn version_2_and_3_samples_start() {
-    for name in ["network-v2", "network-v3", "network-v3-release-0.4.0"] {
+async fn version_3_samples_start() {
+    for name in ["network-v3", "network-v3-release-0.4.0"] {
         let mut cluster = load_sample(name);
         start_sample(&mut cluster).await;
         let slot = cluster.fetch_status(0).await.finalized_slot;
