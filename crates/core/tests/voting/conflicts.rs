@@ -1,10 +1,10 @@
 //! Certificates and proofs of two chains, which an override or more than `f` faulty validators can produce.
 
-use delmora_core::message::{Status, VoteKind};
-use delmora_core::{Message, StopReason};
+use delmora_core::message::{Position, RejoinAnswer, Statement, Status, VoteKind};
+use delmora_core::{Message, Record, RejoinState, SigningState, StopReason};
 use delmora_execution::MemoryLedger;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
-use delmora_types::{Block, CertifiedBlock, Manifest};
+use delmora_types::{Block, CertifiedBlock, Manifest, Slot};
 
 use crate::harness::Harness;
 use crate::peers::*;
@@ -125,4 +125,45 @@ fn a_proof_counts_only_until_the_finalized_chain_contradicts_it() {
     voter.deliver_status(peer, SLOT);
     assert_eq!(get_numbers(&voter), (0, None));
     assert_eq!(voter.stop_reasons, []);
+}
+
+/// Release 0.4.0 logged an override only as a position, three windows above the next slot.
+#[test]
+fn an_override_of_release_0_4_0_signs_until_a_later_chain_disputes_it() {
+    let window = NETWORK.genesis.get_parameters().window;
+    let logged = Record::Rejoin(RejoinState {
+        position: Position {
+            signing_floor: Slot(3 * window + 1),
+            wal_sequence: 0,
+        },
+        is_floor_overridden: true,
+        ..RejoinState::default()
+    });
+    let mut voter = Harness::start_at(Harness::start_voter().index, START_MS, vec![logged]);
+    let get_state = |voter: &Harness| voter.replica.get_report().signing_state;
+    assert_eq!(
+        get_state(&voter),
+        SigningState::Overridden { slot: Slot(0) }
+    );
+    let is_override = |record: &Record| matches!(record, Record::Override(_));
+    assert!(!voter.durable_records.iter().any(is_override));
+
+    let statement = Statement {
+        slot: Slot(window + 1),
+        ..build_statement(0, VoteKind::Commit, &build_empty_block(get_leader(0)))
+    };
+    let answer = RejoinAnswer {
+        nonce: [1; 32],
+        watermark: None,
+        finalized: Slot(0),
+        highest_certificate: voter
+            .quorum
+            .certify_statement(statement)
+            .to_commit_certificate(),
+        is_active: true,
+    };
+    voter.deliver_message(voter.quorum.0[0], Message::RejoinAnswer(answer.into()));
+    assert_eq!(get_state(&voter), SigningState::OverrideDisputed);
+    voter.restart_process();
+    assert_eq!(get_state(&voter), SigningState::OverrideDisputed);
 }

@@ -138,11 +138,11 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         ),
         Mutation::SkipSilentPeers => (
             Detector::Schedule(restore_snapshots_of_current_quorum),
-            Invariant::Agreement,
+            Invariant::ExactlyOnce,
         ),
         Mutation::TrustWalBehindRecord => (
             Detector::Schedule(restore_volumes_of_current_quorum),
-            Invariant::Agreement,
+            Invariant::ExactlyOnce,
         ),
         Mutation::TrustBootClock => (
             Detector::Schedule(reboot_into_a_lasting_step),
