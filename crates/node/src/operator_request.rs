@@ -39,7 +39,7 @@ pub enum OperatorRequest {
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
     /// The command lacks write access, for example.
-    #[error("cannot write the request: {0}")]
+    #[error("cannot write the request")]
     Io(#[from] io::Error),
     /// The timeout has passed.
     #[error("no running validator answered")]

@@ -143,10 +143,10 @@ async fn supervise_network(
     directory: &Path,
     has_demo: bool,
 ) -> Result<()> {
-    let resumption = resume::resume_validators(network);
+    let mut resumption = std::pin::pin!(resume::resume_validators(network));
     tokio::select! {
         result = network.wait_until_ready() => result?,
-        result = resumption => result?,
+        result = &mut resumption => result?,
     }
     write_devnet_file(network, directory)?;
     print_diagnostic!(
@@ -167,6 +167,7 @@ async fn supervise_network(
     tokio::select! {
         result = demo::run_demo(&deployment), if has_demo => result,
         result = report_exits => result,
+        result = resumption => result,
     }
 }
 
