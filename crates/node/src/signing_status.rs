@@ -13,7 +13,7 @@ pub(crate) fn describe_signing_state(report: &Report, config_file: &Path) -> Opt
     let (floor, finalized) = (report.signing_floor, report.finalized);
     let state = match report.signing_state {
         SigningState::ReadOnly => Some(
-            "read-only: this release signs nothing below protocol version 3; \
+            "read-only: this release does not vote below protocol version 3; \
              run release 0.4.0, and switch the network to version 3 first"
                 .to_owned(),
         ),

@@ -48,6 +48,8 @@ fn load_sample(name: &str) -> Cluster {
         .collect();
     for config in &mut cluster.configs {
         config.network.peer_addresses.extend(addresses.clone());
+        // As in the runbook for a moved directory. Earlier releases wrote no such file.
+        let _ = fs::remove_file(config.data_dir.join("wal/origin"));
     }
     cluster
 }

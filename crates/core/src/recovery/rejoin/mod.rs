@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::message::{Position, RejoinAnswer, Status, Watermark};
 use crate::outbox::Outbox;
 use crate::signing_state::Trigger;
+use crate::timers::Timer;
 use crate::{
     FloorOverride, Mutation, RejoinState, Resume, ResumePrompt, ResumeReason, ResumeRefusal,
     RuntimeRecord, SigningState, Unsynchronized,
@@ -92,6 +93,11 @@ impl Rejoin {
 
     pub fn get_state(&self) -> SigningState {
         self.guard.get_state()
+    }
+
+    /// Such a validator signs checkpoints: no later block will prove the chain's last window.
+    pub fn is_serving_read_only(&self) -> bool {
+        self.is_ready && self.get_state() == SigningState::ReadOnly
     }
 
     pub fn get_signing_floor(&self) -> Slot {
@@ -226,10 +232,13 @@ impl Rejoin {
         }
         let is_legacy = context.is_legacy(&context.committee);
         if !self.is_verified && !is_syncing && self.has_caught_up(context) {
+            let time_ms = context.get_cluster_time_ms();
+            if let Err(Unsynchronized::BootWait { remaining_ms }) = time_ms {
+                (outbox.timers).set_timer(Timer::BootWait, context.now.monotonic_ms + remaining_ms);
+            }
             self.is_verified = !is_legacy
                 && self.list_required_validators(context).is_empty()
-                && (context.get_cluster_time_ms().is_ok()
-                    || context.config.is_mutated(Mutation::TrustBootClock));
+                && (time_ms.is_ok() || context.config.is_mutated(Mutation::TrustBootClock));
             self.is_ready |= self.is_verified || is_legacy;
         }
         if is_legacy {
