@@ -13,3 +13,8 @@ A model tester suspected it from the code of release 0.3.1, and another reproduc
 **Cost.** At most one fsync every 2 s, and none once the peers have stopped signing.
 
 A quorum that is rolled back together now also waits for the remaining peers: see [KB31](kb31-fork-by-an-ended-set.md).
+
+## After release 0.4.0
+
+Fixed with [KB31](kb31-fork-by-an-ended-set.md): a rolled-back quorum waits for every peer without a timeout, and without a reboot the runtime record proves the rollback by itself.
+A single validator whose rollback neither its record nor an answering peer shows still counts as one of the `f` faults.

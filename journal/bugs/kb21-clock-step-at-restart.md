@@ -61,3 +61,11 @@ A rule can only choose that delay:
 | Hold until the kernel reports a synchronized clock | A wrong time server reports that too, and a host without one never does. The systemd unit already starts after `time-sync.target` |
 | Move the chain's time back later | An expiry proof would become false: the transfer could still be paid |
 | Absorb the lead faster than 1/16 | Slots slow down by the same fraction, since `start(s)` advances by one interval for each. No transfer is saved |
+
+## After release 0.4.0
+
+Fixed by rule R2 ([restarts-and-clocks.md](../restarts-and-clocks.md)): waiting no longer accepts a step, the runtime record replaces `clock.json`, and a boot over an hour past the tip needs `f + 1` signing peers or `delmora resume`.
+The argument above assumed that a long outage must end without an operator; that promise is withdrawn. `a_lasting_step_of_all_clocks_never_reaches_the_chain` passes, with a step of 3,601 s in place of 3,600 s,
+since the rule is "over an hour past the tip", and the tip can be a slot ahead. The mutation `trust-boot-clock` fails it.
+
+**Limit.** Hosts that boot together with clocks up to an hour ahead, and stay wrong for the whole wait, put that time in the chain: they equal an outage of that length.

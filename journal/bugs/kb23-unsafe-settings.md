@@ -17,3 +17,9 @@ The key rule is one of admission, because a rule of execution would need a new p
 The tester's three scripts pass; the one for the override was adapted to pass the slot.
 
 **Cost.** An override needs the slot. A duplicate key costs 30 s and a signing floor; with fewer than four validators it needs an override. A suspension that was no theft also ends only with a new key.
+
+## After release 0.4.0
+
+A script once counted six votes after `/readyz` had reported the duplicate key. `/readyz` read the network's counters directly, and the core got them with its next snapshot, up to 250 ms later.
+Six is one slot's two votes to three peers. `/readyz` now reports the core's state, so signing has stopped by then. With the script's wait cut to 3 s, release 0.4.0 showed six votes in 2 of 20 runs, and this code none in 20.
+Each of the two processes still stops only when its own peers' reports reach it, and a vote that awaits its fsync still leaves.

@@ -1,4 +1,4 @@
-# KB235: an outage just after an override revokes it (open)
+# KB235: an outage just after an override revokes it
 
 - **Found by** a model tester, as a regression of [KB190](kb190-stale-override-and-a-late-peer.md).
 - **Symptom.** A validator stopped within `W` slots of a valid override, and returned over `W` slots behind with an intact disk. It awaited a signing floor, so with another of four down the chain halted.
@@ -7,3 +7,14 @@
 - **Tried and undone.** A later process did not revoke if its WAL held a certified next slot or an own commit vote. That ended the halt, and a model tester then forked the chain: a slot that was synced from a newer backup counted as progress.
   A commit vote can rest on a forgotten prepare certificate in the same way. `a_sync_and_a_restart_do_not_prevent_the_revocation` is the tester's schedule.
 - **Test.** `a_long_outage_just_after_an_override_sets_no_floor` is expected to fail.
+
+## After release 0.4.0
+
+Fixed. Both earlier rules asked *how far* the chain had come, which a stale and a valid override have in common. They differ in *when* it got there.
+The override's record has its time. A finalized block of the next `2W` slots that is stamped later shows that the chain had not passed that slot before the override, and confirms it.
+A far answer now only disputes an unconfirmed override: the validator stops signing and syncs, and those blocks decide. The slots of a newer backup are stamped earlier, so the fork of the undone attempt stays closed.
+`a_long_outage_just_after_an_override_sets_no_floor` passes, and now also requires progress. The two tests of the revocation pass unchanged.
+
+A peer's watermark of the override was rejected as the proof, because a late peer of the stale case receives it too. So was an own signature in the far certificate: its absence shows nothing.
+
+**Limit.** A validator that stops before it has finalized any such block, and later skips them by a state sync, sets a floor as after a lost disk.

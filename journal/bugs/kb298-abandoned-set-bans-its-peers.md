@@ -11,3 +11,7 @@
 | Stop at a quorum certificate of an earlier set | Retired keys could stop every current validator |
 | Stop if `f + 1` of the own set report fewer proofs | So do validators that have lost a proof's file |
 | Stop if `f + 1` of the own set state another chain hash | The set of a backup may have ended, so `f + 1` retired keys could stop an intact validator and have its directory discarded |
+
+## After release 0.4.0
+
+Still open. The state machine changes nothing here: the validator lacks evidence, not a state.

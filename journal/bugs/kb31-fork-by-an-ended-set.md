@@ -53,3 +53,10 @@ The tester's five variants show no fork. That includes the restored backups, wit
 In the variant with backups only one of the three got the entry, and the other two learned the set from it.
 
 **Cost.** One command before a first start. A moved directory costs a signing floor, 32 s by default, and more than `f` copies at once halt the chain unless `wal/origin` is deleted in them.
+
+## After release 0.4.0
+
+Fixed by rule R1 ([restarts-and-clocks.md](../restarts-and-clocks.md)). The timeout is gone. "A boot clears a counter in `/run`" is the point of it: after a boot the validators halt instead, until all answer or operators resume them.
+`a_quorum_of_unmarked_snapshots_halts` passes unchanged, and the mutations `skip-silent-peers` and `trust-wal-behind-record` fork.
+
+**Limit.** Nothing exposes a snapshot of memory, or snapshots under an hour old of a set in which no honest validator has kept a later watermark. They equal a restart in every input.

@@ -17,3 +17,10 @@
 
 **A regression that stays.** A second model tester stepped one clock back during the boot wait, just as another was corrected and with one of four hosts down. In 3 of 3 runs the correct validators followed a median with a stale sample back by 124 s, which can end the boot wait early. They recovered within 20 s.
 That takes more than `f` faults, like the original bug, whose time an hour ahead cannot be taken back. No test shows it.
+
+## After release 0.4.0
+
+The cause was that the clocks of booted hosts counted like any other. A synchronized validator now takes its median from signing peers only, and an unsynchronized one follows every median, so the special case for a lower median is deleted.
+The wait uses the later of the median and the own clock, so a stale low sample cannot end it for a clock that is still ahead.
+
+**Limit.** With more than `f` clocks wrong in turn, a booted validator whose own clock is right can begin with a low median, until `2f + 1` sign. That only makes timestamps early, and S3 bounds them by the slot's start.

@@ -12,3 +12,13 @@ Test: `the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs`, in 
 Both variants of the tester's script pass: the next block came 0.1 s after the resumption.
 
 Cost: `f` Byzantine validators and one honest host that boots during a step of all clocks can end the hold.
+
+## After release 0.4.0
+
+Waiting no longer accepts a step. If at most `f` signing validators kept running, a pause of virtual machines equals a step of all clocks, so the chain continues behind the wall clocks, and `/readyz` prints the `resume` that ends the lag.
+With two of four paused and one down, the running validator's proposals were a pause ahead and would have been deferred that long. A proposer now stamps at most 1 s above the latest median.
+Test: `the_chain_continues_behind_the_wall_clocks_after_a_suspension_of_most_hosts`.
+
+The cost above is gone: only signing peers confirm a step, and a host that boots into one signs with the median's time (`neither_waiting_nor_restarts_nor_rolling_reboots_admit_a_step`).
+
+**Limit.** `f` Byzantine validators and one operator's `resume` can confirm a step, as with every rule that trusts `f + 1`.
