@@ -76,7 +76,7 @@ impl Api {
     /// Registers the `delmora_api_*` metrics. `registry` must have no prefix.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.state.metrics.register_metrics(registry);
-        registry.register_collector(Box::new(UsageMetrics(self.state.usage.clone())));
+        registry.register_collector(Box::new(UsageMetrics(Arc::downgrade(&self.state.usage))));
     }
 
     /// Records the undecided transfers of the WAL as pending and charges them, without submitting them.

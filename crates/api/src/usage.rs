@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use delmora_types::api::{IdentityUsage, MemberUsage};
 use delmora_types::{FinalizedBlock, IdKind, IdLimits, MemberId, Slot};
@@ -122,18 +122,17 @@ fn get_payment_limit(row: &MemberUsage) -> u64 {
     limits.get_payment_limit()
 }
 
-/// Exports the members that are nearest to their limits.
-pub(crate) struct UsageMetrics(pub Arc<UsageTracker>);
-
-impl fmt::Debug for UsageMetrics {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("UsageMetrics")
-    }
-}
+/// Exports the members that are nearest to their limits. The reference is weak, because the tracker's
+/// reader can own the registry.
+#[derive(Debug)]
+pub(crate) struct UsageMetrics(pub Weak<UsageTracker>);
 
 impl Collector for UsageMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let usage = self.0.build_report(|_| true);
+        let Some(tracker) = self.0.upgrade() else {
+            return Ok(());
+        };
+        let usage = tracker.build_report(|_| true);
         let mut encode_gauge = |name, help, values: &[(MemberId, f64)]| {
             let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             for (member, value) in values.iter().take(MAX_EXPORTED_MEMBERS) {
