@@ -1,9 +1,9 @@
-# KB295: release 0.2.0 diverges while the switch to version 3 is scheduled (open)
+# KB295: release 0.2.0 diverges while the switch to version 3 is scheduled
 
 - **Found** as a model tester's lead in [KB285](kb285-old-release-diverges-at-the-switch.md), which has the cause.
 - **Reproduced** on real processes. Three of seven validators went back to 0.2.0 three seconds after the submission. They showed wrong hashes for slots 45 to 98, a checkpoint request returned wrong ones too, and the chain halted when they stopped before slot 100.
 - **Not fixed.** Switched chains already contain those hashes, and admission can prevent neither a later rollback nor a switch that release 0.3.1 admits.
-- **Test.** `a_chain_hash_of_version_2_is_independent_of_the_leader_rule_of_version_3` is expected to fail.
+- **Test.** `the_last_chain_hashes_of_version_2_commit_to_the_leaders_of_version_3` asserts that stored chains replay.
 
 ## Why no fix exists
 
@@ -18,3 +18,7 @@ The wrong hash is computed and signed by a released binary, from a certified blo
 | Close the links to 0.2.0 once the switch is scheduled | The first wrong hash is that of the scheduling block itself, which such a validator helps to certify |
 
 If release 0.3.1 admits the switch, no process of this release needs to take part at all.
+
+## Closed
+
+This release does not perform that switch, and does not run beside 0.2.0. The switch to version 4 has no such fault: no slot of version 3 commits to anything of version 4.

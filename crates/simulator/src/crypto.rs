@@ -188,6 +188,7 @@ impl Keyring {
                 scenario.get_genesis_count(),
                 scenario.region_count,
                 scenario.get_member_count(),
+                scenario.protocol_version,
                 &scenario.parameters
             )
         );

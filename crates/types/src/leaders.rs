@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::legacy::rotate_leaders;
+use crate::legacy::{ProtocolVersion, rotate_leaders};
 use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
 
 /// Backups are preferably the first leaders of this many slots earlier. Validators have just seen
@@ -120,8 +120,8 @@ impl LeaderSchedule {
         let slot = self.finalized.next() + self.slots.len() as u64;
         let view_count = configuration.get_parameters().backup_views as usize + 1;
         self.slots
-            .push(SlotLeaders(match configuration.get_protocol_version() {
-                1 => rotate_leaders(configuration, slot, view_count),
+            .push(SlotLeaders(match configuration.get_rules() {
+                ProtocolVersion::V1 => rotate_leaders(configuration, slot, view_count),
                 _ => self.draw_leaders(configuration, slot, view_count),
             }));
     }

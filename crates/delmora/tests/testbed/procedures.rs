@@ -293,3 +293,28 @@ fn a_damaged_proof_is_repaired_and_a_lost_one_is_rebuilt() {
     fs::write(path.join(&stored), "{").unwrap();
     assert_fails_with(path, "configuration show --config member.toml", &stored);
 }
+
+#[test]
+fn a_quota_is_proposed_executed_and_shown() {
+    let (_network, _validators, directory) = start_network();
+    let (path, show) = (directory.path(), "configuration show --config member.toml");
+    assert_prints(path, show, "ids of member 1: 0 of 32000000 used");
+    let propose = "configuration propose --config member.toml --permanent-id-quota";
+    assert_fails_with(path, &format!("{propose} 64"), "such as 7=64000000");
+    assert_fails_with(
+        path,
+        &format!("{propose} 77=64"),
+        "member 77 does not exist",
+    );
+    let operations = "--import-allowance 1=5 --permanent-id-quota 0=64 default=800";
+    let output = run_successfully(path, &approve_change(path, "quota", operations, 0..3));
+    assert!(
+        output.contains("its number is used") && !output.contains("verified:"),
+        "{output}"
+    );
+    wait_until("the quotas are shown", || {
+        let text = run_successfully(path, show);
+        (text.contains("member 0: 0 of 64 used") && text.contains("member 1: 0 of 800 used"))
+            .then_some(())
+    });
+}

@@ -66,6 +66,9 @@ pub struct BenchmarkOptions {
     pub benchmark: Benchmark,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// That of the genesis. It changes `network_id`, from which the leaders are drawn.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(3..=4))]
+    pub protocol_version: u32,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=ValidatorSet::CAPACITY as i64))]
     pub validators: u16,
     /// Transfers a second. 38,000 in `full-blocks`.
@@ -168,6 +171,7 @@ impl BenchmarkOptions {
 
     pub(super) fn create_scenario(&self) -> (Scenario, Schedule) {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
+        scenario.protocol_version = self.protocol_version;
         scenario.parameters.max_block_bytes = self.max_block_bytes;
         if self.benchmark == Benchmark::Reconfiguration {
             let unused_count = ValidatorSet::CAPACITY - scenario.validator_count;

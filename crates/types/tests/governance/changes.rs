@@ -190,10 +190,9 @@ fn version_1_switches_in_the_slot_of_its_change_and_keeps_its_ids() {
     );
 }
 
-/// KB291, open: `journal/bugs/kb237-pending-across-the-switch.md`.
+/// Stored chains may hold both bodies, so a replay must apply both.
 #[test]
-#[should_panic = "both bodies of the id are applied"]
-fn a_version_1_body_with_a_distant_expiry_is_not_applied_after_its_replacement() {
+fn version_2_applies_a_body_with_a_distant_expiry_after_its_replacement() {
     let build_batch = |lifetime_ms| {
         let body = TransferBody {
             expires_at_ms: GENESIS_TIME_MS + lifetime_ms,
@@ -216,10 +215,9 @@ fn a_version_1_body_with_a_distant_expiry_is_not_applied_after_its_replacement()
     while chain.ledger.state.get_next_start_ms() < GENESIS_TIME_MS + 4_000 {
         chain.append_block(Vec::new());
     }
-    assert_ne!(
+    assert_eq!(
         chain.append_block(vec![original]).outcomes,
-        [Outcome::Applied],
-        "both bodies of the id are applied"
+        [Outcome::Applied]
     );
 }
 
@@ -247,11 +245,9 @@ fn append_and_check_leaders(chain: &mut Chain, batches: Vec<Batch>) -> bool {
         .is_ok()
 }
 
-/// KB295, open: release 0.2.0 executes every slot of version 2 with that version's leader rule.
-/// See `journal/bugs/kb285-old-release-diverges-at-the-switch.md`.
+/// Stored chains hold these hashes, so a replay must yield them.
 #[test]
-#[should_panic = "a chain hash of version 2 depends on the leader rule of version 3"]
-fn a_chain_hash_of_version_2_is_independent_of_the_leader_rule_of_version_3() {
+fn the_last_chain_hashes_of_version_2_commit_to_the_leaders_of_version_3() {
     let locations = ["a", "b", "c", "d", "a", "b", "c"].map(|region| (region, "host:1"));
     let network = dealer::deal_network(1, Parameters::new(GENESIS_TIME_MS), &locations, 2);
     let mut chain = Chain::from_network(network.unwrap().with_protocol_version(2).unwrap());
@@ -260,7 +256,7 @@ fn a_chain_hash_of_version_2_is_independent_of_the_leader_rule_of_version_3() {
         protocol_version: 3,
         deduplication_window_ms: None,
     }]);
-    let mut batches = vec![switch.to_batch()];
+    let (mut batches, mut has_new_leaders) = (vec![switch.to_batch()], false);
     while chain
         .ledger
         .state
@@ -268,12 +264,10 @@ fn a_chain_hash_of_version_2_is_independent_of_the_leader_rule_of_version_3() {
         .get_protocol_version()
         == 2
     {
-        assert!(
-            append_and_check_leaders(&mut chain, std::mem::take(&mut batches)),
-            "a chain hash of version 2 depends on the leader rule of version 3"
-        );
+        has_new_leaders |= !append_and_check_leaders(&mut chain, std::mem::take(&mut batches));
         assert_eq!(chain.get_governance().get_change_count(), 1);
     }
+    assert!(has_new_leaders);
 }
 
 fn build_suspension_change(number: u64, expires_at_ms: Option<u64>) -> Change {

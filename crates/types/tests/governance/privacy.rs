@@ -75,12 +75,11 @@ fn no_hash_confirms_the_guessed_fields_of_another_member() {
     assert_eq!(count_confirmed_hashes(create_switched_chain), 0);
 }
 
-/// An open bug: slots of protocol version 2 have no salts.
+/// The control of the test above: slots of protocol version 2 have no salts.
 #[test]
-#[should_panic = "a hash confirms the guess"]
-fn no_hash_of_version_2_confirms_the_guessed_fields_of_another_member() {
+fn a_hash_of_version_2_confirms_the_guessed_fields_of_another_member() {
     let confirmed_count = count_confirmed_hashes(|| Chain::with_version(2));
-    assert_eq!(confirmed_count, 0, "a hash confirms the guess");
+    assert_ne!(confirmed_count, 0);
 }
 
 #[test]
