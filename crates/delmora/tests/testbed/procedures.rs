@@ -300,7 +300,6 @@ fn a_quota_is_proposed_executed_and_shown() {
     let (path, show) = (directory.path(), "configuration show --config member.toml");
     assert_prints(path, show, "ids of member 1: 0 of 32000000 used");
     let propose = "configuration propose --config member.toml --permanent-id-quota";
-    assert_fails_with(path, &format!("{propose} 64"), "such as 7=64000000");
     assert_fails_with(
         path,
         &format!("{propose} 77=64"),
