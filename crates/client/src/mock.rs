@@ -188,7 +188,12 @@ impl MockNetwork {
             deduplication_window_ms: None,
         };
         self.execute_change(vec![operation]).await;
-        while self.chain.get_configuration().get_protocol_version() < 4 {
+        while !self
+            .chain
+            .get_configuration()
+            .get_rules()
+            .has_permanent_ids()
+        {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         self.wait_for_block(self.get_finalized_slot().next()).await;

@@ -48,7 +48,7 @@ pub struct ProofVerifier {
 impl ProofVerifier {
     /// Returns a verifier that trusts `genesis` and nothing else, and stores nothing. See [`Self::open`].
     pub fn new(genesis: Genesis) -> Self {
-        let switch = match genesis.get_protocol_version() >= 4 {
+        let switch = match genesis.get_rules().has_permanent_ids() {
             true => OnceLock::from((Slot(1), None)),
             false => OnceLock::new(),
         };
@@ -156,7 +156,7 @@ impl ProofVerifier {
             let previous = history.get_latest().clone();
             Arc::make_mut(&mut history).append_proof(proof)?;
             let latest = history.get_latest();
-            if previous.get_protocol_version() < 4 && latest.get_protocol_version() >= 4 {
+            if !previous.get_rules().has_permanent_ids() && latest.get_rules().has_permanent_ids() {
                 switch = Some((latest.get_first_slot(), Some(previous)));
             }
         }
