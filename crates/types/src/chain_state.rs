@@ -26,7 +26,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainSnapshot {
     /// `None` unless the last slot ran protocol version 4.
-    identity: Option<IdentityState>,
+    identity: Option<Box<IdentityState>>,
     salt_seed: Option<Hash>,
     links: Vec<ChainLink>,
     /// The statement heads, in ascending order of member.
@@ -44,7 +44,7 @@ impl ChainSnapshot {
 
 impl BorshSerialize for ChainSnapshot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        IdentityState::write_prefix(self.identity.as_ref(), writer)?;
+        IdentityState::write_prefix(self.identity.as_deref(), writer)?;
         write_salt_prefix(self.salt_seed, writer)?;
         codec::write_list(&self.links, writer)?;
         codec::write_list(&self.heads, writer)?;
@@ -57,7 +57,7 @@ impl BorshDeserialize for ChainSnapshot {
         let (identity, mut reader) = IdentityState::read_prefix(reader)?;
         let (salt_seed, mut reader) = read_salt_prefix(&mut reader)?;
         Ok(Self {
-            identity,
+            identity: identity.map(Box::new),
             salt_seed,
             links: codec::read_list(&mut reader)?,
             heads: codec::read_list(&mut reader)?,
@@ -170,7 +170,7 @@ impl ChainState {
             links: snapshot.links,
             statements: StatementTree::new(snapshot.heads, snapshot.salt_seed),
             leaders: snapshot.leaders,
-            identity: snapshot.identity,
+            identity: snapshot.identity.map(|identity| *identity),
         };
         Ok(state.with_initial_identity())
     }
@@ -191,7 +191,10 @@ impl ChainState {
     /// Returns the form that [`Self::from_snapshot`] takes.
     pub fn to_snapshot(&self) -> ChainSnapshot {
         ChainSnapshot {
-            identity: self.get_committed_identity(self.get_link().slot).cloned(),
+            identity: self
+                .get_committed_identity(self.get_link().slot)
+                .cloned()
+                .map(Box::new),
             salt_seed: self.statements.get_salt_seed(),
             links: self.links.clone(),
             heads: self.statements.get_heads().to_vec(),
