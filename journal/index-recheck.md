@@ -73,3 +73,7 @@ Nothing was changed. All figures are calculated for 72 hours and 15,000 transfer
 | Ready at once, and indeterminate meanwhile | Safe, but a quick rolling upgrade would stop every `transfer submit` for 12 hours |
 
 Any sound check reads at least the keys of three windows, and only the blocks hold them. The refill reads one block at a time, so each 30 ms that a cold store needs for a block add 43 hours.
+
+## Replaced
+
+The recheck is deleted: see [KB17](bugs/kb17-long-recheck.md). A recheck of release 0.4.0 that has added its gaps continues as ordinary gaps of history.

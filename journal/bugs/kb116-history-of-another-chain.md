@@ -8,3 +8,9 @@
 - **Cost:** an adoption waits for one block. A disk that is lost before the first start of this release rebuilds all history from blocks. A summary of another chain costs one block read in each history step during the rebuild.
 - **Limit:** history that an earlier release has adopted is not detected.
 - **Also:** statement files and segments had the same defect ([KB140](kb140-objects-of-a-fork.md)).
+
+## The limit stays
+
+History that a release before 0.4.0 adopted has the same bytes in the manifest as history that 0.4.0 adopted after its check: an item with another hash key. Its entries name slots but no chain hash, so only all blocks of its time can tell.
+Rebuilding every adopted history would make each validator that ever replaced a disk read its whole chain, and answer `indeterminate` meanwhile, for a fault that needs an override, then a state sync, both under an old release.
+The operator knows whether that happened, and then deletes `index/` and the summary. Execution never reads history, so no outcome depends on it, and an absence needs a quorum.

@@ -36,3 +36,8 @@ In `crates/storage/tests/storage`: `statement_file_of_a_fork_is_not_served_and_i
 
 52 bytes and one file replacement for each evicted segment, and three more reads at the first use of a statement file. Statements of a period wait while both its last block and the next one are missing.
 An object that release 0.3.1 evicted is unchecked until the scrub's table pass reaches it: 6 minutes for each day of the chain.
+
+## The limit stays
+
+An old object's end is known only from the next segment, so a check at its first read opens every later object (the first option above). Refusing it until the scrub arrives would make all cold history unavailable after each upgrade or lost hash file.
+The exposure needs an override whose objects were left in the cold store, lasts for one table pass, and affects only reads without verification: clients and peers verify every block.

@@ -47,7 +47,12 @@ Cost: once, such a validator counts as a fault for that time. At 30 ms a read, t
 A first version also waited while a block was unreadable, and made a gap of a missing one. It passed the expected failure, and was undone: a model tester halted four validators with intact indexes by two missing cold stores, and for good by one deleted segment.
 So the first unreadable block ends the wait until the next start.
 
-## What remains
+## What remained in release 0.4.0
 
 After such a block, and until the comparison reaches a missing entry, a repeat of its id gets a wrong outcome, as it would have under release 0.1.0. Only the blocks show that the entry is missing.
 So a validator that executes while they are unreadable acts alike with a stale and an intact index. `stale_page_of_version_1_is_found_without_the_cold_store` is the expected failure.
+
+## Fixed by a rebuild
+
+The migration and its comparison are deleted. An index of version 1, or a migrated one whose comparison release 0.4.0 did not finish, is discarded, and all its slots become a gap.
+Unreadable blocks now cost time and never a wrong outcome, and peers can supply them. Test: `uncompared_index_of_version_1_answers_nothing_until_all_its_blocks_are_read`, which replaces the expected failure.

@@ -73,6 +73,8 @@ pub enum Mutation {
     SkipStateCheck,
     /// R12: restored blocks are not checked against the chain.
     SkipGapCheck,
+    /// I6: restored records are not checked against the head of the permanent log.
+    SkipPermanentRecordCheck,
     /// R12: a key list may omit its live updates.
     AcceptOmittedKeyList,
     /// R12: no entry is expected to outlive its block by more than one deduplication window.

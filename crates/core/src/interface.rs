@@ -7,7 +7,7 @@ use std::sync::Arc;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, SignatureSet, Slot,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, PermanentRecord, MemberId, SignatureSet, Slot,
     Transfer, ValidatorIndex,
 };
 
@@ -218,6 +218,11 @@ pub enum Restoration {
         slots: RangeInclusive<Slot>,
         live_from_ms: u64,
         updates: Vec<IndexUpdate>,
+    },
+    /// Consecutive records of the permanent log, which descend from `last_number`.
+    PermanentRecords {
+        last_number: u64,
+        records: Vec<PermanentRecord>,
     },
 }
 

@@ -39,10 +39,11 @@ pub(crate) fn start_repair(
             }
             match receiver.recv_timeout(REPORT_INTERVAL) {
                 Ok(restoration) => {
-                    // Execution waits for key lists, and for no old block.
+                    // Execution waits for an incomplete index, and for no old block.
                     let priority = match restoration {
-                        Restoration::KeyLists { .. } => IoPriority::Foreground,
                         Restoration::Blocks(_) => IoPriority::Background,
+                        _ if reader.list_missing_ranges().is_empty() => IoPriority::Background,
+                        _ => IoPriority::Foreground,
                     };
                     if let Err(error) = priority.run_task(|| store_restoration(&reader, &restoration)) {
                         if let Some(suppressed_count) = throttle.admit_message(Instant::now()) {

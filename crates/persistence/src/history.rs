@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_core::{CheckScope, GapReport, History, Restoration};
 use delmora_storage::{LedgerReader, Result};
-use delmora_types::{Assertion, ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
+use delmora_types::{Assertion, ChainState, FinalizedBlock, Hash, PermanentRecord, Slot, SlotCommitment};
 
 /// The history in a ledger. Storage itself reports why a read fails.
 pub struct LedgerHistory<'a> {
@@ -41,6 +41,10 @@ impl History for LedgerHistory<'_> {
         Some(self.get_reader(slot)?.read_link(slot).ok()?.chain_hash)
     }
 
+    fn read_permanent_records(&self, last_number: u64) -> Option<Vec<Arc<PermanentRecord>>> {
+        self.reader.read_permanent_records(last_number).ok()
+    }
+
     fn get_state(&self) -> Arc<ChainState> {
         self.reader.get_state()
     }
@@ -61,6 +65,7 @@ pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
         gaps: reader.list_gaps(),
         has_all_history: status.missing_slot_count == 0
             && reader.list_missing_ranges().is_empty()
+            && reader.get_log_statistics().missing_record_count == 0
             && !has_unreadable_blocks,
         verified_configuration: reader.get_verified_configuration(),
     }
@@ -83,5 +88,6 @@ pub fn store_restoration(reader: &LedgerReader, restoration: &Restoration) -> Re
             live_from_ms,
             updates,
         } => reader.load_key_lists(slots.clone(), *live_from_ms, updates),
+        Restoration::PermanentRecords { last_number, records } => reader.restore_permanent_records(*last_number, records),
     }
 }

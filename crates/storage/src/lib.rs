@@ -10,6 +10,7 @@ mod index;
 mod ledger;
 mod operation_tracker;
 mod parallel;
+mod permanent_log;
 mod statements;
 mod wal;
 mod worker;
@@ -34,4 +35,5 @@ pub use ledger::{
     BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, ProofStore,
     open_index,
 };
+pub use permanent_log::{PERMANENT_LOG_DIRECTORY, PermanentLogStatistics};
 pub use wal::{DAMAGE_MARKER, Wal, WalError, WalOptions, WalRecovery};

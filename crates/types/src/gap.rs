@@ -12,6 +12,11 @@ pub enum GapContent {
         /// Only the writes with a lower `retain_until_ms` may be left out.
         live_from_ms: u64,
     },
+    /// The slots' permanent writes to the index, which storage loads from its permanent log.
+    LoggedEntries,
+    /// Records of the permanent log (I6). The gap holds their numbers in place of slots, and the
+    /// log's hash in place of the chain hash.
+    PermanentRecords,
 }
 
 /// Consecutive finalized slots whose content must be fetched from peers, newest first.

@@ -1,7 +1,7 @@
 //! Requests for finalized history, and their replies (R10-R12).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, Slot};
+use delmora_types::{CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot};
 
 use super::KeyList;
 
@@ -18,6 +18,8 @@ pub enum SyncContent {
     State,
     /// The chain hash of `last`.
     ChainHash,
+    /// Records of the permanent log (I6). The request holds their numbers in place of slots.
+    PermanentRecords,
 }
 
 /// Asks for the content of `slot_count` finalized slots through `last`.
@@ -46,6 +48,7 @@ pub enum SyncPayload {
     /// A state and the block that yielded it.
     State(ChainSnapshot, Box<FinalizedBlock>),
     ChainHash(Hash),
+    PermanentRecords(Vec<PermanentRecord>),
 }
 
 impl SyncRequest {
@@ -85,6 +88,7 @@ impl SyncPayload {
                 count_slots(blocks.iter().map(|block| block.link.slot).collect())?
             }
             (SyncContent::KeyLists { .. }, Self::KeyLists(lists)) => lists.len(),
+            (SyncContent::PermanentRecords, Self::PermanentRecords(records)) => records.len(),
             (SyncContent::State, Self::State(_, tip)) => usize::from(tip.link.slot >= request.last),
             _ => 0,
         };

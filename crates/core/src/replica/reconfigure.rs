@@ -187,7 +187,8 @@ impl Replica {
             _ if self.get_awaited_configuration().is_some() => false,
             (Some(Role::Active), _) | (Some(_), Message::SyncReply(_)) => true,
             (Some(Role::Retired { last_readable }), Message::SyncRequest(request)) => {
-                request.last <= last_readable && request.content != SyncContent::State
+                request.last <= last_readable
+                    && !matches!(request.content, SyncContent::State | SyncContent::PermanentRecords)
             }
             _ => false,
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use delmora_core::message::{SyncPayload, SyncRequest};
+use delmora_core::message::{SyncContent, SyncPayload, SyncRequest};
 use delmora_core::{Message, build_sync_reply};
 use delmora_network::TokenBucket;
 use delmora_persistence::LedgerHistory;
@@ -97,7 +97,7 @@ impl Shared {
         let reader = &self.state.reader;
         while let Some((peer, request)) = self.local_requests.take_request() {
             match &self.cold_requests {
-                Some(queue) if !reader.is_slot_local(request.last) => {
+                Some(queue) if request.content != SyncContent::PermanentRecords && !reader.is_slot_local(request.last) => {
                     self.queue_request(queue, peer, request)
                 }
                 queue => self.serve_request(peer, request, queue.is_some()),

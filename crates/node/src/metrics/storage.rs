@@ -12,6 +12,7 @@ use crate::health::describe_cold_store_failure;
 #[rustfmt::skip]
 pub(super) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerReader) -> fmt::Result {
     let (archive, index) = (reader.get_status(), reader.get_index_statistics());
+    let log = reader.get_log_statistics();
     let cold_store = archive.cold_store.unwrap_or_default();
     encode_gauges(encoder, &[
         ("delmora_disk_operation_age_seconds", "Age of the oldest running disk operation.", archive.oldest_disk_operation_age.as_secs_f64()),
@@ -26,6 +27,8 @@ pub(super) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerRea
         ("delmora_index_filter_bytes", "Size of the index's filters in memory.", index.filter_bytes as f64),
         ("delmora_index_missing_slots", "Slots whose ids execution waits for.", index.missing_slot_count as f64),
         ("delmora_index_history_missing_slots", "Slots whose old ids cannot be looked up yet.", index.missing_history_slot_count as f64),
+        ("delmora_permanent_log_bytes", "Size of the log of permanent ids.", log.byte_count as f64),
+        ("delmora_permanent_log_missing_records", "Records of that log that cannot be served yet.", log.missing_record_count as f64),
     ])?;
     [
         ("delmora_archive_damaged_slots", "Slots that were found damaged or lost.", archive.damaged_slot_count),
@@ -40,6 +43,7 @@ pub(super) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerRea
         ("delmora_index_written_bytes", "Bytes written by the index.", index.written_bytes),
         ("delmora_index_repaired_pages", "Damaged pages that were repaired from parity.", index.repaired_page_count),
         ("delmora_index_lost_tables", "Tables that were missing or damaged beyond their parity.", index.lost_table_count),
+        ("delmora_permanent_log_lost_files", "Files of the permanent log that were damaged or missing.", log.lost_file_count),
     ]
     .into_iter()
     .try_for_each(|(name, help, count)| encode_metric(encoder, name, help, ConstCounter::new(count)))

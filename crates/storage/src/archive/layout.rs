@@ -74,3 +74,11 @@ impl Layout {
         xxh3_64(&[&self.network_id.0, name.as_bytes()].concat())
     }
 }
+
+/// Where a segment is stored. As the limit of a search, `Cold` includes `Local`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tier {
+    Local,
+    Cold,
+}
+

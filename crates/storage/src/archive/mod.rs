@@ -34,7 +34,7 @@ use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
 use parking_lot::Mutex;
 pub use reader::ArchiveReader;
-pub(crate) use reader::Tier;
+pub(crate) use layout::Tier;
 pub(crate) use record::BatchOffsets;
 pub use record::SlotSummary;
 use segment::Segment;

@@ -7,10 +7,10 @@ use delmora_types::{Batch, FinalizedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
 use super::catalog::{Catalog, CatalogFiles};
-use super::layout::{Layout, Version};
+use super::layout::{Layout, Tier, Version};
 use super::segment::{Segment, Source};
 use super::segment_hashes::SegmentHashes;
-use super::version_1_chain::Version1Chain;
+use super::version_1_chain::{SegmentCopies, Version1Chain};
 use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
 use crate::error::WithPath;
@@ -19,13 +19,6 @@ use crate::{
 };
 
 const MAX_CACHED_SEGMENT_COUNT: usize = 32;
-
-/// Where a segment is stored. As the limit of a search, `Cold` includes `Local`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Tier {
-    Local,
-    Cold,
-}
 
 /// Read-only access to the durable blocks of a data directory. It takes no lock and writes
 /// nothing there, so it also works while the validator runs.
@@ -234,5 +227,20 @@ impl ArchiveReader {
         self.cold_segments
             .lock()
             .retain(|cached| cached.1 != number);
+    }
+}
+
+impl SegmentCopies for ArchiveReader {
+    fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    fn iter_all_copies(&self, number: u64) -> impl Iterator<Item = Result<Segment>> {
+        self.iter_copies(number, Tier::Cold)
+    }
+
+    fn read_parent_hash(&self, slot: Slot) -> Result<Option<Hash>> {
+        let summary = self.read_any_copy(slot, Tier::Cold, Segment::read_summary)?;
+        Ok(summary.map(|summary| summary.parent_chain_hash))
     }
 }

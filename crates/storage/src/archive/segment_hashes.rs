@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::Archive;
 use super::extent::Extent;
 use super::layout::Layout;
-use super::reader::Tier;
+use super::layout::Tier;
 use super::segment::Segment;
 use crate::checksum::{decode_seeded, encode_seeded};
 use crate::{Directory, OpenMode, Result};

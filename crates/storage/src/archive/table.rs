@@ -7,9 +7,9 @@ use delmora_types::{ChainLink, Slot};
 
 use super::extent::Extent;
 use super::layout::{Layout, Version};
-use super::version_1;
-use crate::checksum::decode_seeded;
+use crate::checksum::{decode_checked, decode_seeded};
 
+const VERSION_1_TABLE_BYTES: usize = 24_576;
 const TABLE_HEADER_BYTES: usize = 32;
 const ENTRY_BYTES: usize = 48;
 /// The largest alignment of any file system, so that the format is the same on all.
@@ -44,7 +44,7 @@ pub(super) struct StoredTable {
 /// Returns the space for one copy of a full table.
 pub(super) fn get_table_bytes(layout: &Layout, version: Version) -> usize {
     match version {
-        Version::One => version_1::TABLE_BYTES,
+        Version::One => VERSION_1_TABLE_BYTES,
         Version::Two => (TABLE_HEADER_BYTES + ENTRY_BYTES * layout.slots_per_segment as usize)
             .next_multiple_of(TABLE_ALIGNMENT),
     }
@@ -54,7 +54,7 @@ impl StoredTable {
     /// Decodes `bytes`, the start of the segment `name`.
     pub fn decode(layout: &Layout, version: Version, name: &str, bytes: &[u8]) -> Option<Self> {
         let decode_copy = |bytes| match version {
-            Version::One => version_1::decode_table(bytes),
+            Version::One => decode_version_1_table(bytes),
             Version::Two => decode_seeded::<SlotTable>(bytes, layout.compute_seed(name)),
         };
         let (first, second) = bytes.split_at(get_table_bytes(layout, version).min(bytes.len()));
@@ -78,3 +78,44 @@ impl StoredTable {
         })
     }
 }
+
+#[derive(BorshDeserialize)]
+struct Version1Entry {
+    offset: u64,
+    block_bytes: u32,
+    _certificate_bytes: u32,
+    trailer_bytes: u32,
+    block_checksum: u64,
+    trailer_checksum: u64,
+    _timestamp_ms: u64,
+    link: ChainLink,
+}
+
+fn decode_version_1_table(bytes: &[u8]) -> Option<SlotTable> {
+    let convert_entry = |entry: Version1Entry| {
+        let body = Extent {
+            offset: entry.offset,
+            length: entry.block_bytes,
+            checksum: entry.block_checksum,
+        };
+        let summary = Extent {
+            offset: body.get_end_offset(),
+            length: entry.trailer_bytes,
+            checksum: entry.trailer_checksum,
+        };
+        (
+            entry.link.slot,
+            TableEntry {
+                body,
+                summary,
+                version_1_link: Some(entry.link),
+            },
+        )
+    };
+    let entries: Vec<Version1Entry> = decode_checked(bytes)?;
+    Some(SlotTable {
+        entries: entries.into_iter().map(convert_entry).collect(),
+        ..SlotTable::default()
+    })
+}
+

@@ -5,13 +5,23 @@ use delmora_types::{ChainLink, Hash, Slot};
 use parking_lot::Mutex;
 
 use super::layout::{Layout, Version};
-use super::reader::{ArchiveReader, Tier};
 use super::segment::Segment;
 use crate::checksum::{decode_seeded, encode_seeded};
 use crate::{Directory, OpenMode, Result, StorageError};
 
 /// A cache of [`Version1Chain::last_hashes`]. If it is lost, the segments are read again.
 const CACHE_FILE: &str = "v1-chain-hashes";
+
+/// The local and the cold copies of the segments.
+pub(super) trait SegmentCopies {
+    fn get_layout(&self) -> &Layout;
+
+    /// Opens the copies of segment `number`, which may be of another chain.
+    fn iter_all_copies(&self, number: u64) -> impl Iterator<Item = Result<Segment>>;
+
+    /// Returns the chain hash before `slot`, from a copy of this chain.
+    fn read_parent_hash(&self, slot: Slot) -> Result<Option<Hash>>;
+}
 
 pub(super) struct Version1Chain {
     pub last_link: ChainLink,
@@ -95,10 +105,10 @@ impl Version1Chain {
     }
 
     /// Returns whether `link` is in this chain.
-    pub fn contains_link(&self, reader: &ArchiveReader, link: ChainLink) -> Result<bool> {
-        let number = reader.layout.get_segment_number(link.slot);
-        let expected = match link.slot.cmp(&self.get_last_slot(&reader.layout, number)) {
-            std::cmp::Ordering::Less => read_parent_hash(reader, link.slot.next())?,
+    pub fn contains_link(&self, reader: &impl SegmentCopies, link: ChainLink) -> Result<bool> {
+        let number = reader.get_layout().get_segment_number(link.slot);
+        let expected = match link.slot.cmp(&self.get_last_slot(reader.get_layout(), number)) {
+            std::cmp::Ordering::Less => reader.read_parent_hash(link.slot.next())?,
             std::cmp::Ordering::Equal => match self.search_downward(reader, number as usize)? {
                 None => self.search_upward(reader, number as usize)?,
                 hash => hash,
@@ -113,13 +123,13 @@ impl Version1Chain {
     }
 
     /// Derives the last hash of segment `number` from the nearest known one above it.
-    fn search_downward(&self, reader: &ArchiveReader, number: usize) -> Result<Option<Hash>> {
+    fn search_downward(&self, reader: &impl SegmentCopies, number: usize) -> Result<Option<Hash>> {
         let distance = self.last_hashes.lock()[number..]
             .iter()
             .position(Option::is_some);
         for index in (number..number + distance.expect("the last hash is known")).rev() {
-            let next_slot = reader.layout.get_first_slot(index as u64 + 1);
-            let Some(hash) = read_parent_hash(reader, next_slot)? else {
+            let next_slot = reader.get_layout().get_first_slot(index as u64 + 1);
+            let Some(hash) = reader.read_parent_hash(next_slot)? else {
                 break;
             };
             self.last_hashes.lock()[index] = Some(hash);
@@ -128,8 +138,8 @@ impl Version1Chain {
     }
 
     /// Derives it from below, so that a lost segment does not hide the older ones.
-    fn search_upward(&self, reader: &ArchiveReader, number: usize) -> Result<Option<Hash>> {
-        let layout = &reader.layout;
+    fn search_upward(&self, reader: &impl SegmentCopies, number: usize) -> Result<Option<Hash>> {
+        let layout = reader.get_layout();
         let known = (self.last_hashes.lock()[..number].iter().enumerate().rev())
             .find_map(|(index, hash)| Some((index + 1, (*hash)?)));
         let (first_index, mut hash) = known.unwrap_or((0, layout.network_id));
@@ -146,16 +156,16 @@ impl Version1Chain {
     /// Returns the last hash in a copy of segment `number` whose first slot follows `parent_hash`.
     fn follow_segment(
         &self,
-        reader: &ArchiveReader,
+        reader: &impl SegmentCopies,
         number: u64,
         parent_hash: Hash,
     ) -> Result<Option<Hash>> {
-        for segment in reader.iter_copies(number, Tier::Cold) {
+        for segment in reader.iter_all_copies(number) {
             let segment = segment?;
-            let first = segment.read_summary(reader.layout.get_first_slot(number))?;
+            let first = segment.read_summary(reader.get_layout().get_first_slot(number))?;
             if first.is_some_and(|first| first.parent_chain_hash == parent_hash)
                 && let Some(last) =
-                    segment.read_summary(self.get_last_slot(&reader.layout, number))?
+                    segment.read_summary(self.get_last_slot(reader.get_layout(), number))?
             {
                 return Ok(Some(last.link.chain_hash));
             }
@@ -164,7 +174,3 @@ impl Version1Chain {
     }
 }
 
-fn read_parent_hash(reader: &ArchiveReader, slot: Slot) -> Result<Option<Hash>> {
-    let summary = reader.read_any_copy(slot, Tier::Cold, Segment::read_summary)?;
-    Ok(summary.map(|summary| summary.parent_chain_hash))
-}

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::read_failures::READ_RETRY_TIMEOUT;
+/// A read must fail for this long before its data counts as lost. It exceeds the timeout of a
+/// shutdown, during which a volume may disappear.
+pub(super) const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The source location of an fsync. Tests disable one at a time, to show that each is necessary.
 pub type SyncSite = &'static Location<'static>;

@@ -13,9 +13,6 @@ use parking_lot::RwLock;
 
 use super::{FileHandle, FileSystem, OpenMode};
 
-/// A read must fail for this long before its data counts as lost. It exceeds the timeout of a
-/// shutdown, during which a volume may disappear.
-pub(super) const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// After the timeout, a read is repeated only once a timeout, since a bad sector can stall a device.
 const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Beyond this count, the range of a file that a caller read least recently is forgotten.
@@ -169,6 +166,7 @@ mod tests {
     use rustix::io::Errno;
 
     use super::*;
+    use crate::file_system::interface::READ_RETRY_TIMEOUT;
     use crate::DiskFileSystem;
     use crate::file_system::SyncSite;
 

@@ -52,8 +52,8 @@ impl KeyHash {
     }
 }
 
-/// One update: the hash (13), the slot (5), `retain_until_ms` (6) and the fingerprint (16). A later
-/// update of a key compares higher, so tables need no order among themselves.
+/// One update: the hash (13), the slot (5), `retain_until_ms` (6) and the fingerprint (16). It
+/// compares by these fields.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Entry(pub [u8; ENTRY_BYTES]);
 
@@ -88,6 +88,15 @@ impl Entry {
     /// Returns `retain_until_ms`, at most [`PERMANENT_MS`].
     pub fn get_retention_ms(&self) -> u64 {
         self.get_field(RETENTION_OFFSET, FINGERPRINT_OFFSET)
+    }
+
+    /// Replaces `latest` if this is a later update of its key, so tables need no order among
+    /// themselves. An import makes an entry permanent, and may name a lower slot than a dead one has.
+    pub fn update_latest(self, latest: &mut Option<Self>) {
+        let rank_entry = |entry: Self| (entry.get_retention_ms() == PERMANENT_MS, entry);
+        if latest.is_none_or(|latest| rank_entry(latest) < rank_entry(self)) {
+            *latest = Some(self);
+        }
     }
 
     pub fn to_index_entry(self) -> IndexEntry {

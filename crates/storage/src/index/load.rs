@@ -1,4 +1,4 @@
-//! Fills gaps from key lists, newest slot first: from peers, or from stored blocks.
+//! Fills gaps from key lists, newest slot first: from peers, from stored blocks, or from the permanent log.
 
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
@@ -24,6 +24,10 @@ pub trait KeyListSource {
     /// Returns the last slot of protocol version 1 that is at most `slot`, or 0. It may return a
     /// later slot, up to `slot`.
     fn find_last_permanent_slot(&self, slot: Slot) -> Slot;
+
+    /// Returns a slot up to `last_slot`, and the updates of the permanent log from it through
+    /// `last_slot`. Returns `None` until they are restored.
+    fn read_logged_updates(&self, last_slot: Slot) -> Result<Option<(Slot, Vec<IndexUpdate>)>>;
 }
 
 /// The part of a gap that is filled in memory only.
@@ -61,12 +65,20 @@ fn get_missing_slots(loads: &[PartialLoad], gap: &Gap) -> Interval {
 }
 
 impl DiskIndex {
-    /// Returns the slots whose key lists execution waits for, newest first. It does no I/O.
+    /// Returns the slots whose updates execution waits for, newest first. It does no I/O.
     pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<Slot>> {
-        let gaps = self
-            .list_gaps()
-            .into_iter()
-            .filter(|(_, _, is_live)| *is_live);
+        self.join_live_gaps(|_| true)
+    }
+
+    /// Returns the parts of [`Self::list_missing_ranges`] that need key lists, and those that need
+    /// the permanent log. They can overlap.
+    pub fn list_ranges_by_source(&self) -> [Vec<RangeInclusive<Slot>>; 2] {
+        let tip = self.get_manifest().tip;
+        [false, true].map(|is_logged| self.join_live_gaps(|gap| gap.is_logged(&tip) == is_logged))
+    }
+
+    fn join_live_gaps(&self, is_selected: impl Fn(&Gap) -> bool) -> Vec<RangeInclusive<Slot>> {
+        let gaps = (self.list_gaps().into_iter()).filter(|(gap, _, is_live)| *is_live && is_selected(gap));
         let mut ranges: Vec<Interval> = Vec::new();
         for (_, slots, _) in gaps {
             match ranges.last_mut().filter(|range| range.overlaps(slots)) {
@@ -96,9 +108,10 @@ impl DiskIndex {
         live_from_ms: u64,
         updates: &[IndexUpdate],
     ) -> Result<()> {
+        let tip = self.get_manifest().tip;
         match Interval::new(slots.start().0, slots.end().0) {
             Some(slots) => self.fill_gaps(
-                |gap| gap.retention.first >= live_from_ms,
+                |gap| gap.retention.first >= live_from_ms && !gap.is_logged(&tip),
                 slots,
                 updates,
                 u64::MAX,
@@ -139,9 +152,17 @@ impl DiskIndex {
         gaps
     }
 
-    /// Loads the first key list that a gap needs and `source` has, and returns its length.
+    /// Loads the first updates that a gap needs and `source` has, and returns their number.
     fn refill_slot(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
-        let gaps = self.list_gaps();
+        let tip = self.get_manifest().tip;
+        let (logged_gaps, gaps): (Vec<_>, _) = (self.list_gaps().into_iter()).partition(|(gap, ..)| gap.is_logged(&tip));
+        for (_, missing, _) in logged_gaps {
+            if let Some((first_slot, updates)) = source.read_logged_updates(Slot(missing.last))? {
+                let slots = Interval { first: first_slot.0, last: missing.last };
+                self.fill_gaps(|gap| gap.is_logged(&tip), slots, &updates, u64::MAX)?;
+                return Ok(Some(updates.len() as u64));
+            }
+        }
         for (_, missing, _) in &gaps {
             let slot = Slot(missing.last);
             let (link, updates) = match source.read_key_list(slot) {
@@ -162,7 +183,7 @@ impl DiskIndex {
                 }
             }
             self.fill_gaps(
-                |_| true,
+                |gap| !gap.is_logged(&tip),
                 Interval::from_value(slot.0),
                 &updates,
                 max_retention_ms,

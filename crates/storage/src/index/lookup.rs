@@ -128,7 +128,7 @@ impl DiskIndex {
         for memtable in state.frozen.as_deref().into_iter().chain([&state.active]) {
             for &(index, hash) in &unresolved {
                 for entry in memtable.find_entries(hash) {
-                    entries[index] = entries[index].max(Some(entry));
+                    entry.update_latest(&mut entries[index]);
                 }
             }
         }
@@ -160,7 +160,7 @@ impl DiskIndex {
         } = self.search_memory(keys)?;
         let probes = manifest.plan_probes(keys, &mut unresolved);
         let read_count = run_probes(&probes, &mut |index, entry| {
-            entries[index] = entries[index].max(Some(entry))
+            entry.update_latest(&mut entries[index])
         })?;
         self.context.counters.read_count.add(read_count);
         let mut state = self.state.lock();

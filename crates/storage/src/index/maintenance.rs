@@ -5,7 +5,7 @@ use std::sync::Arc;
 use delmora_types::Slot;
 use parking_lot::MutexGuard;
 
-use super::history::HistoryItem;
+use super::history_list::HistoryItem;
 use super::interval::Interval;
 use super::manifest::{Manifest, ManifestFiles};
 use super::merge::Merge;

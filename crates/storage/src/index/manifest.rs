@@ -1,5 +1,6 @@
 //! The list of the index's files, and its two copies on disk.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,9 +8,10 @@ use delmora_types::{Hash, Slot};
 
 use super::IndexTip;
 use super::buffer::{EntryBuffer, FutureIds};
-use super::entry::HashKey;
+use super::entry::{HashKey, PERMANENT_MS};
+use super::interval::Interval;
 use super::gap::Gap;
-use super::history::History;
+use super::history_list::History;
 use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
 use super::table::{Descriptor, Table};
 use super::table_writer::NewTable;
@@ -19,6 +21,8 @@ use super::upgrade::{VERSION_1_PREFIX, has_unchecked_history};
 use crate::Result;
 use crate::file_system::{Directory, OpenMode};
 
+/// More gaps of one class are replaced by one that includes them.
+const MAX_GAP_COUNT: usize = 8;
 const COPY_NAMES: [&str; 2] = ["v2-0.manifest", "v2-1.manifest"];
 
 /// Every update through `tip` is in `tree`, in a file of `history` that is not marked as lost, or in
@@ -87,6 +91,75 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
 }
 
 impl Manifest {
+    /// Returns whether execution needs the entries of `gap`. Otherwise only history does.
+    pub fn is_live_gap(&self, gap: &Gap) -> bool {
+        gap.retention.last >= self.tip.next_start_ms
+    }
+
+    pub fn has_live_gap(&self) -> bool {
+        self.gaps.iter().any(|gap| self.is_live_gap(gap))
+    }
+
+    /// Returns a `retain_until_ms` below which no live gap lacks an entry.
+    pub fn get_live_from_ms(&self) -> u64 {
+        let live_gaps = self.gaps.iter().filter(|gap| self.is_live_gap(gap));
+        live_gaps.fold(self.tip.next_start_ms, |lowest_ms, gap| {
+            lowest_ms.min(gap.retention.first)
+        })
+    }
+
+    /// Advances to `tip` without the key lists in between.
+    pub fn skip_to(&mut self, tip: IndexTip) {
+        let slots = Interval::new(self.tip.link.slot.0 + 1, tip.link.slot.0);
+        self.tip = tip;
+        self.add_gaps(slots.map(|slots| Gap {
+            slots,
+            positions: Interval::FULL,
+            retention: Interval::FULL,
+        }));
+    }
+
+    /// Returns to `genesis_tip`, and removes the history and the tables that have updates of a slot.
+    pub fn discard_slots(&mut self, genesis_tip: IndexTip) -> Vec<Table> {
+        (self.tip, self.history) = (genesis_tip, Default::default());
+        self.discard_tables(|table| table.descriptor.bounds.slots.last > 0)
+    }
+
+    /// Replaces live tables by gaps, and returns them.
+    pub fn discard_tables(&mut self, is_discarded: impl Fn(&Table) -> bool) -> Vec<Table> {
+        let tables = self.tree.remove_tables(is_discarded);
+        self.add_gaps(
+            tables
+                .iter()
+                .map(|table| Gap::from_descriptor(&table.descriptor)),
+        );
+        tables
+    }
+
+    /// Adds `new_gaps`. Afterwards each gap lies within the chain, and has one source.
+    pub fn add_gaps(&mut self, new_gaps: impl IntoIterator<Item = Gap>) {
+        let chain_slots = Interval::new(1, self.tip.link.slot.0);
+        let mut classes = BTreeMap::<_, Vec<Gap>>::new();
+        for gap in std::mem::take(&mut self.gaps).into_iter().chain(new_gaps) {
+            let Some(slots) = chain_slots.and_then(|slots| slots.intersect(gap.slots)) else {
+                continue;
+            };
+            for part in (Gap { slots, ..gap }).split_by_source(&self.tip) {
+                let is_permanent = part.retention.first >= PERMANENT_MS;
+                let class = (self.is_live_gap(&part), is_permanent, part.is_logged(&self.tip));
+                classes.entry(class).or_default().push(part);
+            }
+        }
+        for mut class in classes.into_values() {
+            class.sort_unstable();
+            class.dedup();
+            match class.len() > MAX_GAP_COUNT {
+                true => self.gaps.extend(class.into_iter().reduce(Gap::get_hull)),
+                false => self.gaps.extend(class),
+            }
+        }
+    }
+
     /// Adds the result of [`EntryBuffer::write_table`].
     pub fn add_table(&mut self, buffer: &EntryBuffer, table: Option<NewTable>) {
         self.future_ids.add_all(&buffer.future_ids);

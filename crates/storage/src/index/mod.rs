@@ -11,6 +11,7 @@ mod filter;
 mod gap;
 mod histogram;
 mod history;
+mod history_list;
 mod interval;
 mod load;
 mod lookup;
@@ -36,7 +37,8 @@ use buffer::{EntryBuffer, Memtable};
 use context::Context;
 use delmora_types::{IndexUpdate, Slot, TransferKey};
 use entry::{Entry, HashKey, KeyHash};
-use history::{FilterPageCache, HistoryItem, UploadState};
+use history::{FilterPageCache, UploadState};
+use history_list::HistoryItem;
 pub use history::{HistoryAnswer, HistoryQuery};
 use interval::Interval;
 pub use load::KeyListSource;
@@ -212,6 +214,19 @@ impl DiskIndex {
     pub fn skip_to(&self, tip: IndexTip) {
         self.lock_maintenance()
             .change_manifest(|manifest| manifest.skip_to(tip));
+    }
+
+    /// Sets [`IndexTip::first_logged_slot`] of a newly opened index.
+    pub fn set_first_logged_slot(&self, slot: Slot) {
+        self.lock_maintenance().change_manifest(|manifest| {
+            manifest.tip.first_logged_slot = Some(slot);
+            manifest.add_gaps([]);
+        });
+    }
+
+    /// Returns the last slot of the memtable whose flush is due.
+    pub(crate) fn get_frozen_slot(&self) -> Option<Slot> {
+        Some(self.state.lock().frozen.as_ref()?.tip.link.slot)
     }
 
     /// Returns to `genesis_tip`, without the entries of any slot. It must precede all insertions,

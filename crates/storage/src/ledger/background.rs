@@ -32,6 +32,10 @@ pub enum BackgroundTask {
     IndexRefill,
     /// Moves the index's history to the cold store.
     IndexHistory,
+    /// Reads the files of the permanent log in turn.
+    LogScrub,
+    /// Fills a gap of the permanent log from the archive.
+    LogRebuild,
     /// Writes the statement index of each new period.
     StatementWrite,
     /// Finds and rebuilds damaged or missing files of the statement index.
@@ -46,6 +50,8 @@ impl BackgroundTask {
             Self::ArchiveAdopt
             | Self::LocalScrub
             | Self::ColdScrub
+            | Self::LogScrub
+            | Self::LogRebuild
             | Self::StatementWrite
             | Self::StatementRepair => 2 * sync_interval,
             Self::ArchiveEvict | Self::IndexHistory => 20 * sync_interval,
@@ -83,9 +89,9 @@ impl Shared {
         match task {
             ArchiveSync => IoPriority::Foreground,
             IndexMaintain | IndexRefill if self.index.is_overdue() => IoPriority::Foreground,
-            LocalScrub | ColdScrub => IoPriority::Deferrable,
+            LocalScrub | ColdScrub | LogScrub => IoPriority::Deferrable,
             ArchiveAdopt | ArchiveEvict | IndexMaintain | IndexRefill | IndexHistory
-            | StatementWrite | StatementRepair => IoPriority::Background,
+            | LogRebuild | StatementWrite | StatementRepair => IoPriority::Background,
         }
     }
 
@@ -118,6 +124,8 @@ impl Shared {
             BackgroundTask::ColdScrub => archive.scrub_tier(Tier::Cold, scrub_bytes)?,
             BackgroundTask::IndexMaintain => return self.maintain_index(),
             BackgroundTask::IndexRefill => return self.refill_index(),
+            BackgroundTask::LogScrub => self.log.run_scrub_step()?,
+            BackgroundTask::LogRebuild => return self.rebuild_log(),
             BackgroundTask::StatementWrite => {
                 self.statements.write_periods(self.get_durable_slot())?
             }

@@ -20,6 +20,7 @@ fn get_genesis_tip(genesis: &Genesis) -> IndexTip {
         link: ChainLink::from_genesis(genesis),
         next_start_ms: genesis.get_parameters().genesis_time_ms,
         window_ms: genesis.get_parameters().get_deduplication_window_ms(),
+        first_logged_slot: None,
     }
 }
 
@@ -58,6 +59,9 @@ impl Shared {
             tracing::error!(slot = %link.slot, "discarding a transfer index that is ahead of the archive or of another chain");
             self.index.discard_slots(genesis_tip)?;
         }
+        if let Some(slot) = tip.first_logged_slot {
+            self.index.set_first_logged_slot(slot);
+        }
         if self.index.can_replay_through(tip.link.slot)
             && let Err(error) = self.replay_key_lists(tip)
         {
@@ -72,14 +76,26 @@ impl Shared {
     /// Flushes in the calling thread if the background flush has fallen behind.
     pub fn reserve_index_memory(&self) -> Result<()> {
         if self.index.is_memtable_full() {
-            self.index.flush_memtable(self.sync_archive()?)?;
+            self.index.flush_memtable(self.flush_log(self.sync_archive()?)?)?;
         }
         Ok(())
     }
 
     /// Runs [`DiskIndex::run_maintenance_step`].
     pub fn maintain_index(&self) -> Result<bool> {
-        self.index.run_maintenance_step(self.get_durable_slot())
+        // On a full disk, a merge can free the space that the log needs.
+        let flush_result = self.flush_log(self.get_durable_slot());
+        let is_due = (self.index).run_maintenance_step(*flush_result.as_ref().unwrap_or(&Slot(0)))?;
+        flush_result.map(|_| is_due)
+    }
+
+    /// Writes the records of the frozen memtable's slots, which a start does not replay once that is
+    /// flushed. Returns the slot through which the index may be flushed.
+    fn flush_log(&self, durable_slot: Slot) -> Result<Slot> {
+        match self.index.get_frozen_slot().filter(|slot| *slot <= durable_slot) {
+            Some(slot) => self.log.flush_records(slot).map(|()| slot),
+            None => Ok(Slot(0)),
+        }
     }
 
     /// Runs [`DiskIndex::run_refill_step`], which can wait for the cold store.
@@ -117,6 +133,10 @@ impl KeyListSource for Shared {
                 .get_configuration()
                 .get_last_version_1_slot(),
         )
+    }
+
+    fn read_logged_updates(&self, last_slot: Slot) -> Result<Option<(Slot, Vec<IndexUpdate>)>> {
+        self.log.read_updates(last_slot)
     }
 }
 

@@ -5,6 +5,7 @@ mod background;
 mod configuration_proofs;
 mod index;
 mod options;
+mod permanent_log;
 mod reader;
 mod shared;
 mod stager;
@@ -30,6 +31,7 @@ pub use stager::BatchStager;
 use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
+use crate::permanent_log::PermanentLog;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
 use crate::{ColdStore, DataDirectory, Result, StorageError};
@@ -76,6 +78,7 @@ impl Ledger {
         let shared = Arc::new(Shared {
             statements: StatementIndex::new(root, archive.clone(), state.clone()),
             index: open_index(data_directory, genesis, options.index, cold_store)?,
+            log: PermanentLog::open(root, state.get_permanent_log_head(), options.min_log_file_bytes)?,
             commit_lock: Mutex::default(),
             tail: RwLock::new(Tail {
                 state,
@@ -91,6 +94,7 @@ impl Ledger {
         shared
             .proofs
             .discard_contradicted_proofs(&shared.get_state());
+        shared.recover_log(&shared.get_state());
         shared.align_index(&shared.get_state())?;
         Ok(Self {
             shared,
@@ -165,7 +169,7 @@ impl Ledger {
     }
 
     /// Atomically and durably advances to the verified `state` of a later slot, whose block is `tip`.
-    /// The skipped slots become gaps of the archive and of the index.
+    /// The skipped slots become gaps of the archive, the index and the permanent log.
     pub fn install_state(&mut self, state: ChainState, tip: &FinalizedBlock) -> Result<()> {
         let (shared, found) = (&self.shared, tip.link.slot);
         let expected = shared.sync_archive()?.next();
@@ -175,8 +179,10 @@ impl Ledger {
         if tip.link != state.get_link() {
             return Err(StorageError::WrongBlock { slot: found });
         }
+        shared.log.flush_records(expected)?;
         let _guard = shared.commit_lock.lock();
         shared.archive.commit_blocks(&[tip], &state)?;
+        shared.log.skip_to(state.get_permanent_log_head());
         shared.index.skip_to((&state).into());
         let state = Arc::new(state);
         shared.statements.add_state(state.clone());

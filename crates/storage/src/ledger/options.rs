@@ -26,6 +26,8 @@ pub struct LedgerOptions {
     pub slots_per_segment: u64,
     /// A smaller group of batches is not worth an fsync of its own, and goes to the WAL.
     pub min_staged_bytes: usize,
+    /// The size from which a file of the permanent log is not rewritten with further records.
+    pub min_log_file_bytes: u64,
     /// The sizes of the transfer index.
     pub index: IndexOptions,
 }
@@ -44,6 +46,7 @@ impl Default for LedgerOptions {
             max_unevicted_bytes: 2 << 30,
             slots_per_segment: SLOTS_PER_SEGMENT,
             min_staged_bytes: 64 << 10,
+            min_log_file_bytes: 1 << 20,
             index: IndexOptions::default(),
         }
     }

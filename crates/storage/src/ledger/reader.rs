@@ -1,15 +1,16 @@
 //! Reads of the ledger from any thread, and the restoration of missing blocks.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
 use delmora_types::api::BlockSummary;
 use delmora_types::governance::ConfigurationProof;
-use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Slot};
+use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord, Slot};
 
 use super::shared::Shared;
 use crate::archive::Tier;
-use crate::{Result, SlotSummary, StorageStatus};
+use crate::{PermanentLogStatistics, Result, SlotSummary, StorageStatus};
 
 /// A handle that sees every block whose [`super::Ledger::append_block`] has returned. Methods named
 /// `get_*`, `is_*` and `list_*` do no I/O; the others can block on the disk or the cold store.
@@ -74,16 +75,25 @@ impl LedgerReader {
         self.0.archive.get_tier(slot) == Tier::Local
     }
 
-    /// Returns what peers must supply: the gaps of the index, then those of the archive, each newest
+    /// Returns the gaps of the index, of the permanent log and of the archive, each newest
     /// first. A gap can also shrink by itself, and an old one is omitted while the cold store lags.
     pub fn list_gaps(&self) -> Vec<Gap> {
         let get_recent_hash = |slot| Some(self.0.get_recent_link(slot)?.chain_hash);
         let live_from_ms = self.0.index.get_live_from_ms();
-        let key_lists = self.list_missing_ranges().into_iter().map(|range| Gap {
-            content: GapContent::KeyLists { live_from_ms },
+        let [key_list_ranges, logged_ranges] = self.0.index.list_ranges_by_source();
+        let build_gap = |content, range: RangeInclusive<Slot>| Gap {
+            content,
             first: *range.start(),
             last: *range.end(),
             last_chain_hash: get_recent_hash(*range.end()),
+        };
+        let key_lists = (key_list_ranges.into_iter()).map(|range| build_gap(GapContent::KeyLists { live_from_ms }, range));
+        let logged_entries = (logged_ranges.into_iter()).map(|range| build_gap(GapContent::LoggedEntries, range));
+        let records = self.0.log.find_gap().map(|gap| Gap {
+            content: GapContent::PermanentRecords,
+            first: Slot(gap.first_number),
+            last: Slot(gap.last_number),
+            last_chain_hash: Some(gap.last_hash),
         });
         let ranges = self.0.archive.list_gaps(
             self.0.index.get_flushed_slot(),
@@ -97,7 +107,7 @@ impl LedgerReader {
                 .last_chain_hash
                 .or_else(|| get_recent_hash(range.last)),
         });
-        key_lists.chain(blocks).collect()
+        key_lists.chain(logged_entries).chain(records).chain(blocks).collect()
     }
 
     /// Returns at most `max_count` consecutive proofs, from that of configuration `after + 1` (G6).
@@ -130,6 +140,23 @@ impl LedgerReader {
     /// Returns the link after `slot`, which may be 0.
     pub fn read_link(&self, slot: Slot) -> Result<ChainLink> {
         self.0.read_link(slot)
+    }
+
+    /// Returns record `last_number` of the permanent log and some before it, oldest first, or none
+    /// if that is missing.
+    pub fn read_permanent_records(&self, last_number: u64) -> Result<Vec<Arc<PermanentRecord>>> {
+        self.0.log.read_records(last_number)
+    }
+
+    /// Durably stores those of `records` that end the gap of the permanent log. They descend from
+    /// `last_number`, and the caller has verified that each yields the previous hash of the one before.
+    pub fn restore_permanent_records(&self, last_number: u64, records: &[PermanentRecord]) -> Result<()> {
+        self.0.log.restore_records(last_number, records)
+    }
+
+    /// Returns the sizes of the permanent log.
+    pub fn get_log_statistics(&self) -> PermanentLogStatistics {
+        self.0.log.get_statistics()
     }
 
     /// Stores those of `blocks` that are in a gap. The caller has verified their certificates and

@@ -80,6 +80,12 @@ impl Download {
         }
     }
 
+    /// Pieces that have arrived beyond a lower limit stay.
+    pub fn set_max_piece_count(&mut self, max_piece_count: usize) {
+        self.max_piece_count = max_piece_count;
+        self.window_piece_count = self.window_piece_count.min(max_piece_count);
+    }
+
     pub fn create_request_id(&mut self) -> u64 {
         self.last_id = self.last_id.wrapping_add(1);
         self.last_id

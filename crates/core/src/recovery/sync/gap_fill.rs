@@ -1,6 +1,7 @@
 //! Fills one gap, newest slot first: each slot's chain hash proves it and its parent's (R12).
+//! The permanent log is filled in the same way, by its record numbers and its own hashes.
 
-use delmora_types::{FinalizedBlock, Gap, GapContent, Hash, IndexUpdate, Slot};
+use delmora_types::{FinalizedBlock, Gap, GapContent, Hash, IndexUpdate, PermanentRecord, Slot};
 
 use super::chain_hash_query::ChainHashQuery;
 use super::download::Download;
@@ -29,7 +30,7 @@ fn get_live_from_ms(context: &Context, gap: &Gap) -> u64 {
             context.chain.state.get_next_start_ms()
         }
         GapContent::KeyLists { live_from_ms } => live_from_ms,
-        GapContent::Blocks => 0,
+        _ => 0,
     }
 }
 
@@ -55,6 +56,12 @@ fn verify_key_lists(
         (is_complete && list.commitment.compute_chain_hash(list.block_hash) == chain_hash)
             .then_some(list.commitment.parent_chain_hash)
     })
+}
+
+/// Like [`verify_blocks`]. The ingress has checked the hashes between the `records`.
+fn verify_records(context: &Context, records: &[PermanentRecord], hash: Hash) -> Option<Hash> {
+    (records.first()?.compute_hash() == hash || context.config.is_mutated(Mutation::SkipPermanentRecordCheck))
+        .then_some(records.last()?.previous_hash)
 }
 
 /// Returns whether no version 2 slot through that of `list` wrote a live entry. None is stamped
@@ -83,7 +90,9 @@ impl GapFill {
     /// Returns whether `gap` is the remainder, except for a few slots that storage filled by itself.
     pub fn is_filling(&self, gap: &Gap) -> bool {
         self.remainder.as_ref().is_some_and(|(remainder, _)| {
-            (remainder.content, remainder.first) == (gap.content, gap.first)
+            // Storage rebuilds the permanent log from its oldest missing record.
+            let has_same_start = remainder.first == gap.first || gap.content == GapContent::PermanentRecords;
+            remainder.content == gap.content && has_same_start
                 && (gap.last..=gap.last + SyncRequest::MAX_SLOT_COUNT).contains(&remainder.last)
         })
     }
@@ -115,14 +124,14 @@ impl GapFill {
         let mut content = SyncContent::FinalizedBlocks;
         if let Some((gap, query)) = &mut self.remainder {
             query.send_requests(context, outbox);
-            // The chain hash of a version 1 slot covers its keys only through its block.
-            if gap.content != GapContent::Blocks
-                && gap.last > context.committee.get_last_version_1_slot()
-            {
-                content = SyncContent::KeyLists {
-                    live_from_ms: get_live_from_ms(context, gap),
-                };
-            }
+            content = match gap.content {
+                // The chain hash of a version 1 slot covers its keys only through its block.
+                GapContent::KeyLists { .. } if gap.last > context.committee.get_last_version_1_slot() => {
+                    SyncContent::KeyLists { live_from_ms: get_live_from_ms(context, gap) }
+                }
+                GapContent::PermanentRecords => SyncContent::PermanentRecords,
+                _ => content,
+            };
         }
         self.download.send_requests(context, outbox, content);
     }
@@ -137,6 +146,7 @@ impl GapFill {
         let (chain_hash, last) = (query.chain_hash.as_mut()?, gap.last);
         let live_from_ms = get_live_from_ms(context, gap);
         let (mut blocks, mut updates) = (Vec::new(), Vec::<IndexUpdate>::new());
+        let mut records = Vec::new();
         for _ in 0..MAX_RESTORED_PIECE_COUNT {
             let Some(payload) = self
                 .download
@@ -170,6 +180,12 @@ impl GapFill {
                         )
                     })
                 }
+                SyncPayload::PermanentRecords(received) => {
+                    verify_records(context, received, *chain_hash).map(|previous_hash| {
+                        records.extend_from_slice(received);
+                        (previous_hash, received.len() as u64)
+                    })
+                }
                 _ => unreachable!("a payload matches its request"),
             };
             let Some((parent_chain_hash, slot_count)) = verified else {
@@ -192,6 +208,8 @@ impl GapFill {
                 blocks.reverse();
                 Restoration::Blocks(blocks)
             }
+            GapContent::PermanentRecords => Restoration::PermanentRecords { last_number: last.0, records },
+            GapContent::LoggedEntries => unreachable!("storage fills this gap by itself"),
             GapContent::KeyLists { live_from_ms } => {
                 let parameters = context.get_parameters();
                 updates.extend(

@@ -1,7 +1,5 @@
 //! Assigns the stores' gaps to concurrent fills, and paces the restoration of blocks (R12).
 
-use std::iter;
-
 use delmora_types::{Gap, GapContent, Slot};
 
 use super::download::get_max_buffered_bytes;
@@ -14,9 +12,11 @@ use crate::{Action, Event, Restoration};
 /// About a megabyte each: twice the bandwidth-delay product of 1 Gbit/s and 200 ms.
 const KEY_LIST_PIECE_COUNT: usize = 56;
 const BLOCK_PIECE_COUNT: usize = 8;
+/// For records of the permanent log while the index is complete, and the validator serves clients.
+const BACKGROUND_RECORD_PIECE_COUNT: usize = 2;
 /// Several gaps are filled at once, so that one which no peer can supply does not block the others.
 const BLOCK_FILL_COUNT: usize = 4;
-/// The most that downloaded key lists take. A decoded update has 56 bytes for its 36 on the wire.
+/// The most that downloaded key lists or permanent records take. A decoded update has 56 bytes for its 36 on the wire.
 pub const MAX_KEY_LIST_BYTES: usize = get_max_buffered_bytes(KEY_LIST_PIECE_COUNT) * 56 / 36;
 /// The most that downloaded old blocks of up to a reply's size take.
 pub const MAX_BLOCK_RESTORATION_BYTES: usize =
@@ -29,6 +29,8 @@ const MIN_CHARGED_BLOCK_BYTES: usize = 64_000;
 
 pub(crate) struct Gaps {
     key_list_fill: GapFill,
+    /// It waits for the key lists, so that both share one memory limit.
+    record_fill: GapFill,
     block_fills: Vec<GapFill>,
     /// An [`Action::Restore`] awaits its result.
     is_restoring: bool,
@@ -45,6 +47,7 @@ impl Gaps {
             block_fills: (0..BLOCK_FILL_COUNT)
                 .map(|_| GapFill::new(create_seed(), BLOCK_PIECE_COUNT))
                 .collect(),
+            record_fill: GapFill::new(create_seed(), KEY_LIST_PIECE_COUNT),
             is_restoring: false,
             next_block_restoration_ms: 0,
             missing_key_list_count: 0,
@@ -53,7 +56,7 @@ impl Gaps {
     }
 
     pub(super) fn iter_fills(&mut self) -> impl Iterator<Item = &mut GapFill> {
-        iter::once(&mut self.key_list_fill).chain(&mut self.block_fills)
+        [&mut self.key_list_fill, &mut self.record_fill].into_iter().chain(&mut self.block_fills)
     }
 
     pub fn finish_restoration(&mut self) {
@@ -65,10 +68,12 @@ impl Gaps {
         if self.is_restoring {
             return;
         }
-        let (mut key_list_gaps, block_gaps): (Vec<Gap>, Vec<Gap>) = gaps
-            .iter()
-            .partition(|gap| gap.content != GapContent::Blocks);
-        self.missing_key_list_count = (key_list_gaps.iter())
+        let select_gaps = |is_selected: fn(GapContent) -> bool| {
+            Vec::from_iter(gaps.iter().copied().filter(|gap| is_selected(gap.content)))
+        };
+        let mut key_list_gaps = select_gaps(|content| matches!(content, GapContent::KeyLists { .. }));
+        let logged_gaps = select_gaps(|content| content == GapContent::LoggedEntries);
+        self.missing_key_list_count = (key_list_gaps.iter().chain(&logged_gaps))
             .map(|gap| gap.last.0 - gap.first.0 + 1)
             .sum();
         let last_version_1_slot = context.committee.get_last_version_1_slot();
@@ -82,7 +87,14 @@ impl Gaps {
             std::slice::from_mut(&mut self.key_list_fill),
             &key_list_gaps,
         );
-        assign_gaps(&mut self.block_fills, &block_gaps);
+        let mut record_gaps = select_gaps(|content| content == GapContent::PermanentRecords);
+        record_gaps.retain(|_| key_list_gaps.is_empty());
+        self.record_fill.download.set_max_piece_count(match logged_gaps.is_empty() {
+            true => BACKGROUND_RECORD_PIECE_COUNT,
+            false => KEY_LIST_PIECE_COUNT,
+        });
+        assign_gaps(std::slice::from_mut(&mut self.record_fill), &record_gaps);
+        assign_gaps(&mut self.block_fills, &select_gaps(|content| content == GapContent::Blocks));
     }
 
     pub(super) fn fill_gaps(
@@ -94,6 +106,7 @@ impl Gaps {
         if !self.is_restoring
             && let Some(restoration) = (self.take_blocks(context, outbox, is_catching_up))
                 .or_else(|| self.key_list_fill.take_restoration(context, outbox))
+                .or_else(|| self.record_fill.take_restoration(context, outbox))
         {
             self.is_restoring = true;
             outbox.emit_action(Action::Restore(restoration));

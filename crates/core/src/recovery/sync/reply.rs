@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use delmora_types::size_limits::MessageLimits;
 use delmora_types::{
-    CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, Slot, SlotCommitment,
+    CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot, SlotCommitment,
 };
 
 use crate::message::{KeyList, SyncContent, SyncPayload, SyncReply, SyncRequest};
@@ -24,6 +24,9 @@ pub trait History {
     fn read_commitment(&self, slot: Slot) -> Option<(Hash, SlotCommitment)>;
 
     fn read_chain_hash(&self, slot: Slot) -> Option<Hash>;
+
+    /// Returns record `last_number` of the permanent log and any number before it, oldest first.
+    fn read_permanent_records(&self, last_number: u64) -> Option<Vec<Arc<PermanentRecord>>>;
 
     /// Returns the state after the last executed slot.
     fn get_state(&self) -> Arc<ChainState>;
@@ -69,6 +72,16 @@ pub fn build_sync_reply(
                 Some(list)
             };
             read_items(request, parameters, read_list).map(SyncPayload::KeyLists)
+        }
+        SyncContent::PermanentRecords => {
+            let mut records = Vec::new();
+            let read_record = |Slot(number)| {
+                if records.is_empty() {
+                    records = history.read_permanent_records(number)?;
+                }
+                records.pop().map(Arc::unwrap_or_clone)
+            };
+            read_items(request, parameters, read_record).map(SyncPayload::PermanentRecords)
         }
         SyncContent::State => read_state(request, history, parameters),
         SyncContent::ChainHash => history

@@ -7,13 +7,12 @@ mod cold;
 mod filter_pages;
 mod search;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 pub(super) use cold::UploadState;
 pub use delmora_types::{HistoryAnswer, HistoryQuery};
 pub(super) use filter_pages::FilterPageCache;
 
 use super::DiskIndex;
-use super::entry::HashKey;
+use super::history_list::{History, HistoryItem};
 use super::gap::Gap;
 use super::interval::Interval;
 use super::maintenance::Maintenance;
@@ -25,46 +24,6 @@ use crate::{Result, StorageError};
 
 /// A catalog lists this many times `merge_factor` items.
 const CATALOG_SIZE_FACTOR: u64 = 8;
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct HistoryItem {
-    /// 0 for a table. A catalog is one level above its items.
-    pub level: u8,
-    /// An item that was adopted from the cold store has the key of an earlier index.
-    pub hash_key: HashKey,
-    /// A catalog's describes the entries of all its items.
-    pub descriptor: Descriptor,
-}
-
-impl AsRef<Descriptor> for HistoryItem {
-    fn as_ref(&self) -> &Descriptor {
-        &self.descriptor
-    }
-}
-
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct History {
-    pub items: Vec<HistoryItem>,
-    /// Files that were replaced by gaps. Catalogs are immutable, so they still list them.
-    pub lost_ids: Vec<u64>,
-}
-
-impl History {
-    pub fn overlaps(&self, retention: Interval) -> bool {
-        (self.items.iter()).any(|item| item.descriptor.retention.overlaps(retention))
-    }
-
-    /// Returns the hull of the `retain_until_ms` in those of the files `ids` that this history lists.
-    /// It reads no catalog, so each one counts as listing them.
-    pub fn find_retention_of_files(&self, ids: &[u64]) -> Option<Interval> {
-        let may_list_file = |item: &&HistoryItem| {
-            (ids.iter()).any(|id| item.level > 0 || *id == item.descriptor.layout.id)
-        };
-        (self.items.iter().filter(may_list_file))
-            .map(|item| item.descriptor.retention.get_bounds())
-            .reduce(Interval::get_hull)
-    }
-}
 
 /// Returns the items that `catalogs` list.
 fn read_catalogs(catalogs: &[Table]) -> Result<Vec<HistoryItem>> {

@@ -26,6 +26,14 @@ struct Search {
 }
 
 impl Search {
+    /// Sorts the expiring entries by their slot, and keeps the latest permanent one after them.
+    fn sort_entries(&mut self) {
+        let is_permanent = |entry: &IndexEntry| entry.retain_until_ms == IndexEntry::PERMANENT;
+        (self.entries).sort_unstable_by_key(|entry| (is_permanent(entry), entry.slot, entry.retain_until_ms));
+        let expiring_count = self.entries.partition_point(|entry| !is_permanent(entry));
+        (self.entries).drain(expiring_count..expiring_count.max(self.entries.len().saturating_sub(1)));
+    }
+
     /// Returns which of the sorted entries to report, and the `retain_until_ms` that a better one could have.
     fn select_entry(&self, window_ms: u64) -> (Option<IndexEntry>, Option<Interval>) {
         let mut entries = self.entries.iter().copied();
@@ -39,7 +47,7 @@ impl Search {
             .clone()
             .find(|entry| entry.retain_until_ms >= deadline_ms)
         {
-            // Nothing precedes a permanent entry.
+            // The id stays used, whichever earlier use a gap of history may hide.
             Some(first) if first.retain_until_ms == IndexEntry::PERMANENT => (Some(first), None),
             Some(first) => (
                 entries.rfind(|entry| entry.slot == first.slot),
@@ -68,8 +76,9 @@ impl Search {
                     gap.positions.contains(hash.get_position()) && gap.retention.overlaps(required)
                 })
         });
+        let permanent = (self.entries.last()).filter(|last| last.retain_until_ms == IndexEntry::PERMANENT);
         match entry {
-            _ if is_incomplete => HistoryAnswer::Indeterminate,
+            _ if is_incomplete => permanent.map_or(HistoryAnswer::Indeterminate, |entry| HistoryAnswer::Applied(*entry)),
             Some(entry) => HistoryAnswer::Applied(entry),
             None => HistoryAnswer::Absent,
         }
@@ -238,9 +247,7 @@ impl DiskIndex {
         let finish_search = |(mut search, (_, hash)): (Search, (usize, KeyHash))| {
             // Adopted history can be ahead of the ledger.
             search.entries.retain(|entry| entry.slot <= last_slot);
-            search
-                .entries
-                .sort_unstable_by_key(|entry| (entry.slot, entry.retain_until_ms));
+            search.sort_entries();
             search.build_answer(&manifest, hash, window_ms)
         };
         Ok(searches
