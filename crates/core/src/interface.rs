@@ -7,8 +7,8 @@ use std::sync::Arc;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, PermanentRecord, MemberId, SignatureSet, Slot,
-    Transfer, ValidatorIndex,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, PermanentRecord,
+    SignatureSet, Slot, Transfer, ValidatorIndex,
 };
 
 use crate::message::SyncRequest;

@@ -120,6 +120,13 @@ impl History for RepeatChain {
         Some(self.tip.link.chain_hash)
     }
 
+    fn read_permanent_records(
+        &self,
+        _: u64,
+    ) -> Option<Vec<std::sync::Arc<delmora_types::PermanentRecord>>> {
+        None
+    }
+
     fn get_state(&self) -> std::sync::Arc<ChainState> {
         self.ledger.state.clone().into()
     }

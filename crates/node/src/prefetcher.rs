@@ -32,7 +32,7 @@ impl Prefetcher {
         let mut keys = Vec::new();
         for batch in batches {
             batch.prefetch_bytes();
-            keys.extend(batch.iter().map(|transfer| transfer.get_key()));
+            keys.extend(batch.iter().flat_map(|transfer| transfer.iter_index_keys()));
         }
         if !keys.is_empty() {
             let _ = self.0.try_send(keys);

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use delmora_core::{CheckScope, GapReport, History, Restoration};
 use delmora_storage::{LedgerReader, Result};
-use delmora_types::{Assertion, ChainState, FinalizedBlock, Hash, PermanentRecord, Slot, SlotCommitment};
+use delmora_types::{
+    Assertion, ChainState, FinalizedBlock, Hash, PermanentRecord, Slot, SlotCommitment,
+};
 
 /// The history in a ledger. Storage itself reports why a read fails.
 pub struct LedgerHistory<'a> {
@@ -88,6 +90,9 @@ pub fn store_restoration(reader: &LedgerReader, restoration: &Restoration) -> Re
             live_from_ms,
             updates,
         } => reader.load_key_lists(slots.clone(), *live_from_ms, updates),
-        Restoration::PermanentRecords { last_number, records } => reader.restore_permanent_records(*last_number, records),
+        Restoration::PermanentRecords {
+            last_number,
+            records,
+        } => reader.restore_permanent_records(*last_number, records),
     }
 }

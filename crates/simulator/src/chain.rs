@@ -8,7 +8,7 @@ use delmora_core::message::build_coin_message;
 use delmora_execution::MemoryLedger;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, IdentityState, LeaderSchedule, Slot, TransferKey, ValidatorIndex, View,
+    Hash, IdentityState, LeaderSchedule, PermanentRecord, Slot, TransferKey, ValidatorIndex, View,
 };
 
 use crate::Verdict;
@@ -106,6 +106,16 @@ impl Chain {
     /// The identity state at the tip, from protocol version 4 on.
     pub fn get_identity(&self) -> Option<&IdentityState> {
         self.ledger.state.get_identity()
+    }
+
+    /// Returns record `number` of the permanent log.
+    pub fn find_permanent_record(&self, number: u64) -> Option<PermanentRecord> {
+        let slot =
+            (self.states).partition_point(|state| state.get_permanent_log().record_count < number);
+        let (previous, slot) = (self.states.get(slot.checked_sub(1)?)?, Slot(slot as u64));
+        let updates = (self.get_block(slot)?)
+            .list_index_updates(previous.get_configuration().get_parameters());
+        PermanentRecord::new(previous.get_permanent_log(), slot, &updates)
     }
 
     pub fn is_applied_through(&self, key: TransferKey, last: Slot) -> bool {

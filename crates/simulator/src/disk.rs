@@ -165,6 +165,7 @@ impl Disk {
             slots_per_segment: scenario.slots_per_segment,
             min_staged_bytes: scenario.min_staged_bytes,
             max_unevicted_bytes: scenario.max_unevicted_bytes,
+            min_log_file_bytes: 4_000,
             index: scenario.index_options,
             ..LedgerOptions::default()
         };

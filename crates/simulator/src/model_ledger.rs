@@ -9,7 +9,7 @@ use delmora_storage::{Result, StorageError};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, CoinPublicKey, FinalizedBlock, Gap, GapContent,
-    Hash, Slot, SlotCommitment,
+    Hash, PermanentRecord, Slot, SlotCommitment,
 };
 
 use crate::chain::Chain;
@@ -47,6 +47,21 @@ impl BlockStore for ModelLedger<'_> {
                 last_chain_hash: Some(tip.link.chain_hash),
             };
             self.disk.model_gaps.insert(0, gap);
+        }
+        let stored = self
+            .chain
+            .get_state(self.disk.archive_tip)
+            .get_permanent_log();
+        let log = verified.state.get_permanent_log();
+        if log.record_count > stored.record_count {
+            let is_log_gap = |gap: &mut Gap| gap.content == GapContent::PermanentRecords;
+            let earlier = self.disk.model_gaps.extract_if(.., is_log_gap).last();
+            self.disk.model_gaps.push(Gap {
+                content: GapContent::PermanentRecords,
+                first: earlier.map_or(Slot(stored.record_count + 1), |gap| gap.first),
+                last: Slot(log.record_count),
+                last_chain_hash: Some(log.head),
+            });
         }
         self.disk.archive_tip = tip.link.slot;
         self.sync_archive().map(drop)
@@ -90,6 +105,7 @@ impl Disk {
     }
 
     pub fn shrink_model_gaps(&mut self, restoration: &Restoration) {
+        let mut previous_hash = None;
         let (content, slots) = match restoration {
             Restoration::Blocks(blocks) => (
                 GapContent::Blocks,
@@ -100,10 +116,21 @@ impl Disk {
                 live_from_ms,
                 ..
             } => (GapContent::KeyLists { live_from_ms }, slots.clone()),
+            Restoration::PermanentRecords {
+                last_number,
+                records,
+            } => {
+                let previous = records[records.len() - 1].previous;
+                previous_hash = Some(previous.head);
+                (
+                    GapContent::PermanentRecords,
+                    Slot(previous.record_count + 1)..=Slot(*last_number),
+                )
+            }
         };
         self.model_gaps.retain_mut(|gap| {
             if gap.content == content && slots.contains(&gap.last) {
-                (gap.last, gap.last_chain_hash) = (slots.start().saturating_sub(1), None);
+                (gap.last, gap.last_chain_hash) = (slots.start().saturating_sub(1), previous_hash);
             }
             gap.first <= gap.last
         });
@@ -145,6 +172,13 @@ impl History for ModelHistory<'_> {
 
     fn read_chain_hash(&self, slot: Slot) -> Option<Hash> {
         Some(self.get_block(slot)?.link.chain_hash)
+    }
+
+    fn read_permanent_records(&self, last_number: u64) -> Option<Vec<Arc<PermanentRecord>>> {
+        let is_missing = (self.disk.model_gaps.iter())
+            .any(|gap| gap.content == GapContent::PermanentRecords && last_number <= gap.last.0);
+        let record = self.chain.find_permanent_record(last_number)?;
+        (record.slot <= self.disk.archive_tip && !is_missing).then(|| vec![Arc::new(record)])
     }
 
     fn get_state(&self) -> Arc<ChainState> {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use delmora_core::message::{SyncPayload, SyncRequest};
 use delmora_core::{GapReport, Input, Message, Restoration, VerifiedState, build_sync_reply};
 use delmora_persistence::{LedgerHistory, LedgerTask, build_gap_report, store_restoration};
-use delmora_types::{IndexUpdate, Slot, ValidatorIndex};
+use delmora_types::{IndexEntry, IndexUpdate, Slot, ValidatorIndex};
 use rustc_hash::FxHashSet;
 
 use crate::model_ledger::ModelHistory;
@@ -101,6 +101,10 @@ impl Simulation {
             SyncPayload::KeyLists(lists) => {
                 lists.iter().map(|list| list.updates.len() as u64).sum()
             }
+            SyncPayload::PermanentRecords(records) => records
+                .iter()
+                .map(|record| record.updates.len() as u64)
+                .sum(),
             _ => 0,
         };
         let delay_ms = self.nodes[node]
@@ -174,12 +178,33 @@ impl Simulation {
                     .processor
                     .run_background(self.queue.now_ms, cost_us);
             }
+            Restoration::PermanentRecords {
+                last_number,
+                records,
+            } => {
+                for (number, record) in (1..=*last_number).rev().zip(records) {
+                    require!(
+                        self.chain.find_permanent_record(number).as_ref() == Some(record),
+                        ExactlyOnce,
+                        "node {node} restores a false record {number} of the permanent log"
+                    );
+                }
+                let update_count = records
+                    .iter()
+                    .map(|record| record.updates.len())
+                    .sum::<usize>();
+                self.sync_traffic.loaded_key_bytes +=
+                    (update_count * IndexUpdate::BYTE_SIZE) as u64;
+                let cost_us = cost::get_index_load_us(update_count as u64);
+                delay_ms += (self.nodes[node].processor).run_background(self.queue.now_ms, cost_us);
+            }
         }
         self.schedule_work(node, delay_ms, Work::FinishRestoration(restoration.into()));
         Ok(())
     }
 
-    /// P6: `updates` are among those of `slots` in the reference chain, and include every live one.
+    /// P6: `updates` are among those of `slots` in the reference chain, and include every live one
+    /// that is not in the permanent log.
     fn check_key_lists(
         &mut self,
         node: NodeIndex,
@@ -194,12 +219,17 @@ impl Simulation {
         let mut unmatched: FxHashSet<_> = updates.iter().copied().map(flatten_update).collect();
         let blocks =
             (slots.start().0..=slots.end().0).filter_map(|slot| self.chain.get_block(Slot(slot)));
-        for update in blocks.flat_map(|block| {
-            block.list_index_updates(self.get_governance().get_latest().get_parameters())
+        let parameters = self.get_governance().get_latest().get_parameters();
+        for (slot, update) in blocks.flat_map(|block| {
+            let updates = block.list_index_updates(parameters).into_iter();
+            updates.map(|update| (block.link.slot, update))
         }) {
+            let is_logged = update.entry.retain_until_ms == IndexEntry::PERMANENT
+                && (self.chain.get_identity()).is_some_and(|identity| slot >= identity.first_slot);
             require!(
                 unmatched.remove(&flatten_update(update))
-                    || update.entry.retain_until_ms < live_from_ms,
+                    || update.entry.retain_until_ms < live_from_ms
+                    || is_logged,
                 ExactlyOnce,
                 "node {node} restores its index without the live {update:?}"
             );

@@ -58,9 +58,6 @@ pub enum StorageError {
     /// The statement index of this slot is damaged or missing. A background task rebuilds it.
     #[error("the statement index of slot {slot} is not rebuilt yet")]
     StatementsUnavailable { slot: Slot },
-    /// The verification of a data directory has found a fault in its permanent log.
-    #[error("permanent log {directory}: {reason}; a running validator restores it")]
-    PermanentLog { directory: PathBuf, reason: String },
     /// The cold store is misconfigured, unreachable or returned other bytes than were uploaded.
     #[error("cold store: {reason}")]
     ColdStore { reason: String },

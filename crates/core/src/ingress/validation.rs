@@ -267,7 +267,7 @@ impl<'a, 'b> Validator<'a, 'b> {
                 "key list does not match its index_hash",
             ),
             SyncPayload::PermanentRecords(records) => require_condition(
-                (records.windows(2)).all(|pair| pair[0].previous_hash == pair[1].compute_hash()),
+                (records.windows(2)).all(|pair| pair[0].previous == pair[1].compute_log()),
                 "permanent records do not form a hash chain",
             ),
             SyncPayload::Unavailable | SyncPayload::ChainHash(_) => Ok(()),

@@ -1,7 +1,9 @@
 //! Requests for finalized history, and their replies (R10-R12).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot};
+use delmora_types::{
+    CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot,
+};
 
 use super::KeyList;
 

@@ -186,7 +186,10 @@ impl Replica {
             (Some(Role::Active), _) | (Some(_), Message::SyncReply(_)) => true,
             (Some(Role::Retired { last_readable }), Message::SyncRequest(request)) => {
                 request.last <= last_readable
-                    && !matches!(request.content, SyncContent::State | SyncContent::PermanentRecords)
+                    && !matches!(
+                        request.content,
+                        SyncContent::State | SyncContent::PermanentRecords
+                    )
             }
             _ => false,
         }

@@ -97,7 +97,10 @@ impl Shared {
         let reader = &self.state.reader;
         while let Some((peer, request)) = self.local_requests.take_request() {
             match &self.cold_requests {
-                Some(queue) if request.content != SyncContent::PermanentRecords && !reader.is_slot_local(request.last) => {
+                Some(queue)
+                    if request.content != SyncContent::PermanentRecords
+                        && !reader.is_slot_local(request.last) =>
+                {
                     self.queue_request(queue, peer, request)
                 }
                 queue => self.serve_request(peer, request, queue.is_some()),

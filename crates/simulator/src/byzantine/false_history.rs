@@ -64,6 +64,13 @@ impl Behavior for FalseHistory {
                     lists.iter_mut().for_each(|list| list.updates.clear())
                 }
                 SyncPayload::KeyLists(lists) => lists.iter_mut().for_each(forge_key_list),
+                // A single record passes the check of the hashes between records.
+                SyncPayload::PermanentRecords(records) => {
+                    records.truncate(1);
+                    records
+                        .iter_mut()
+                        .for_each(|record| record.updates[0].key.id[15] ^= 1)
+                }
                 SyncPayload::State(snapshot, tip) => {
                     let mut replaced = tip.parent_chain_hash;
                     if !keeps_chain_hash {

@@ -96,7 +96,9 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Detector::Schedule(restore_from_a_lying_neighbour),
             Invariant::Agreement,
         ),
-        Mutation::AcceptOmittedKeyList | Mutation::FetchOneWindowOfKeyLists => (
+        Mutation::AcceptOmittedKeyList
+        | Mutation::FetchOneWindowOfKeyLists
+        | Mutation::SkipPermanentRecordCheck => (
             Detector::Schedule(restore_from_a_lying_neighbour),
             Invariant::ExactlyOnce,
         ),

@@ -38,6 +38,7 @@ impl Chain {
             link,
             next_start_ms: get_time_ms(slot + 1),
             window_ms: self.window_ms,
+            first_logged_slot: None,
         }
     }
 

@@ -81,4 +81,3 @@ pub(crate) enum Tier {
     Local,
     Cold,
 }
-

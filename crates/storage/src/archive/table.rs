@@ -118,4 +118,3 @@ fn decode_version_1_table(bytes: &[u8]) -> Option<SlotTable> {
         ..SlotTable::default()
     })
 }
-

@@ -107,7 +107,10 @@ impl Version1Chain {
     /// Returns whether `link` is in this chain.
     pub fn contains_link(&self, reader: &impl SegmentCopies, link: ChainLink) -> Result<bool> {
         let number = reader.get_layout().get_segment_number(link.slot);
-        let expected = match link.slot.cmp(&self.get_last_slot(reader.get_layout(), number)) {
+        let expected = match link
+            .slot
+            .cmp(&self.get_last_slot(reader.get_layout(), number))
+        {
             std::cmp::Ordering::Less => reader.read_parent_hash(link.slot.next())?,
             std::cmp::Ordering::Equal => match self.search_downward(reader, number as usize)? {
                 None => self.search_upward(reader, number as usize)?,
@@ -173,4 +176,3 @@ impl Version1Chain {
         Ok(None)
     }
 }
-

@@ -166,9 +166,9 @@ mod tests {
     use rustix::io::Errno;
 
     use super::*;
-    use crate::file_system::interface::READ_RETRY_TIMEOUT;
     use crate::DiskFileSystem;
     use crate::file_system::SyncSite;
+    use crate::file_system::interface::READ_RETRY_TIMEOUT;
 
     #[derive(Default)]
     struct FailingHandle {

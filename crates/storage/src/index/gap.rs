@@ -34,17 +34,23 @@ impl Gap {
     /// send only the key lists of two windows.
     pub fn split_by_source(self, tip: &IndexTip) -> impl Iterator<Item = Self> {
         let build_part = |slots: Option<Interval>, retention: Option<Interval>| {
-            Some(Self { slots: slots?, retention: retention?, ..self })
+            Some(Self {
+                slots: slots?,
+                retention: retention?,
+                ..self
+            })
         };
         let [dead, mut live] = self.retention.split_at(tip.next_start_ms);
         let mut permanent_parts = [None; 2];
         if let Some(slot) = tip.first_logged_slot
-            && let Some([expiring, permanent @ Some(_)]) = live.map(|live| live.split_at(PERMANENT_MS))
+            && let Some([expiring, permanent @ Some(_)]) =
+                live.map(|live| live.split_at(PERMANENT_MS))
         {
             // The bounds of a table with only permanent entries also include some earlier times.
             let max_retention_ms = (tip.link.window_start_ms).saturating_add(2 * tip.window_ms);
             live = expiring.filter(|expiring| expiring.first <= max_retention_ms);
-            permanent_parts = (self.slots.split_at(slot.0)).map(|slots| build_part(slots, permanent));
+            permanent_parts =
+                (self.slots.split_at(slot.0)).map(|slots| build_part(slots, permanent));
         }
         let parts = [dead, live].map(|retention| build_part(Some(self.slots), retention));
         parts.into_iter().chain(permanent_parts).flatten()
@@ -58,4 +64,3 @@ impl Gap {
         }
     }
 }
-

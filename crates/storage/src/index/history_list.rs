@@ -45,4 +45,3 @@ impl History {
             .reduce(Interval::get_hull)
     }
 }
-

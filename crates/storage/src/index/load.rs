@@ -78,7 +78,8 @@ impl DiskIndex {
     }
 
     fn join_live_gaps(&self, is_selected: impl Fn(&Gap) -> bool) -> Vec<RangeInclusive<Slot>> {
-        let gaps = (self.list_gaps().into_iter()).filter(|(gap, _, is_live)| *is_live && is_selected(gap));
+        let gaps =
+            (self.list_gaps().into_iter()).filter(|(gap, _, is_live)| *is_live && is_selected(gap));
         let mut ranges: Vec<Interval> = Vec::new();
         for (_, slots, _) in gaps {
             match ranges.last_mut().filter(|range| range.overlaps(slots)) {
@@ -155,10 +156,14 @@ impl DiskIndex {
     /// Loads the first updates that a gap needs and `source` has, and returns their number.
     fn refill_slot(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
         let tip = self.get_manifest().tip;
-        let (logged_gaps, gaps): (Vec<_>, _) = (self.list_gaps().into_iter()).partition(|(gap, ..)| gap.is_logged(&tip));
+        let (logged_gaps, gaps): (Vec<_>, _) =
+            (self.list_gaps().into_iter()).partition(|(gap, ..)| gap.is_logged(&tip));
         for (_, missing, _) in logged_gaps {
             if let Some((first_slot, updates)) = source.read_logged_updates(Slot(missing.last))? {
-                let slots = Interval { first: first_slot.0, last: missing.last };
+                let slots = Interval {
+                    first: first_slot.0,
+                    last: missing.last,
+                };
                 self.fill_gaps(|gap| gap.is_logged(&tip), slots, &updates, u64::MAX)?;
                 return Ok(Some(updates.len() as u64));
             }

@@ -9,9 +9,9 @@ use delmora_types::{Hash, Slot};
 use super::IndexTip;
 use super::buffer::{EntryBuffer, FutureIds};
 use super::entry::{HashKey, PERMANENT_MS};
-use super::interval::Interval;
 use super::gap::Gap;
 use super::history_list::History;
+use super::interval::Interval;
 use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
 use super::table::{Descriptor, Table};
 use super::table_writer::NewTable;
@@ -146,7 +146,11 @@ impl Manifest {
             };
             for part in (Gap { slots, ..gap }).split_by_source(&self.tip) {
                 let is_permanent = part.retention.first >= PERMANENT_MS;
-                let class = (self.is_live_gap(&part), is_permanent, part.is_logged(&self.tip));
+                let class = (
+                    self.is_live_gap(&part),
+                    is_permanent,
+                    part.is_logged(&self.tip),
+                );
                 classes.entry(class).or_default().push(part);
             }
         }

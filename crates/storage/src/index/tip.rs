@@ -26,7 +26,7 @@ impl From<&ChainState> for IndexTip {
                 .get_configuration()
                 .get_parameters()
                 .get_deduplication_window_ms(),
-            first_logged_slot: (state.get_permanent_log_head().record_count > 0)
+            first_logged_slot: (state.get_permanent_log().record_count > 0)
                 .then(|| state.get_configuration().get_last_version_1_slot().next()),
         }
     }

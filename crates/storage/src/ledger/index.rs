@@ -76,7 +76,8 @@ impl Shared {
     /// Flushes in the calling thread if the background flush has fallen behind.
     pub fn reserve_index_memory(&self) -> Result<()> {
         if self.index.is_memtable_full() {
-            self.index.flush_memtable(self.flush_log(self.sync_archive()?)?)?;
+            self.index
+                .flush_memtable(self.flush_log(self.sync_archive()?)?)?;
         }
         Ok(())
     }
@@ -85,14 +86,19 @@ impl Shared {
     pub fn maintain_index(&self) -> Result<bool> {
         // On a full disk, a merge can free the space that the log needs.
         let flush_result = self.flush_log(self.get_durable_slot());
-        let is_due = (self.index).run_maintenance_step(*flush_result.as_ref().unwrap_or(&Slot(0)))?;
+        let is_due =
+            (self.index).run_maintenance_step(*flush_result.as_ref().unwrap_or(&Slot(0)))?;
         flush_result.map(|_| is_due)
     }
 
     /// Writes the records of the frozen memtable's slots, which a start does not replay once that is
     /// flushed. Returns the slot through which the index may be flushed.
     fn flush_log(&self, durable_slot: Slot) -> Result<Slot> {
-        match self.index.get_frozen_slot().filter(|slot| *slot <= durable_slot) {
+        match self
+            .index
+            .get_frozen_slot()
+            .filter(|slot| *slot <= durable_slot)
+        {
             Some(slot) => self.log.flush_records(slot).map(|()| slot),
             None => Ok(Slot(0)),
         }
@@ -106,6 +112,7 @@ impl Shared {
     fn replay_key_lists(&self, last_tip: IndexTip) -> Result<()> {
         let mut tip = IndexTip {
             window_ms: last_tip.window_ms,
+            first_logged_slot: last_tip.first_logged_slot,
             ..self.index.get_tip()
         };
         while tip.link.slot < last_tip.link.slot {

@@ -31,7 +31,7 @@ pub use stager::BatchStager;
 use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
-use crate::permanent_log::PermanentLog;
+use crate::permanent_log::PermanentLogStore;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
 use crate::{ColdStore, DataDirectory, Result, StorageError};
@@ -78,7 +78,11 @@ impl Ledger {
         let shared = Arc::new(Shared {
             statements: StatementIndex::new(root, archive.clone(), state.clone()),
             index: open_index(data_directory, genesis, options.index, cold_store)?,
-            log: PermanentLog::open(root, state.get_permanent_log_head(), options.min_log_file_bytes)?,
+            log: PermanentLogStore::open(
+                root,
+                state.get_permanent_log(),
+                options.min_log_file_bytes,
+            )?,
             commit_lock: Mutex::default(),
             tail: RwLock::new(Tail {
                 state,
@@ -153,6 +157,10 @@ impl Ledger {
             self.store_proof(governance.get_configurations()[0].get_number() + 1, &proof)?;
         }
         let finalized = Arc::new(executed.to_finalized(certified.certificate));
+        // A flush of the index writes the records of its slots first.
+        if let Some(record) = executed.permanent_record {
+            (self.shared.log).append_record(record, executed.state.get_permanent_log());
+        }
         (self.shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
         let state = Arc::new(executed.state);
         self.shared.proofs.discard_contradicted_proofs(&state);
@@ -182,7 +190,7 @@ impl Ledger {
         shared.log.flush_records(expected)?;
         let _guard = shared.commit_lock.lock();
         shared.archive.commit_blocks(&[tip], &state)?;
-        shared.log.skip_to(state.get_permanent_log_head());
+        shared.log.skip_to(state.get_permanent_log());
         shared.index.skip_to((&state).into());
         let state = Arc::new(state);
         shared.statements.add_state(state.clone());

@@ -11,7 +11,8 @@ impl Shared {
     pub fn recover_log(&self, state: &ChainState) {
         let slots = self.index.get_flushed_slot().next()..=state.get_link().slot;
         if self.index.can_replay_through(*slots.end())
-            && let Err(error) = (self.log).recover_records(slots, &|slot| self.read_permanent_updates(slot))
+            && let Err(error) =
+                (self.log).recover_records(slots, &|slot| self.read_permanent_updates(slot))
         {
             tracing::warn!(%error, "cannot replay the last blocks into the permanent log");
         }
@@ -20,13 +21,19 @@ impl Shared {
     /// Runs a step of the log's rebuild from the blocks, which can wait for the cold store.
     pub fn rebuild_log(&self) -> Result<bool> {
         let state = self.get_state();
-        let Some(first_slot) = state.get_first_version_4_slot() else {
+        let Some(first_slot) = state.get_identity().map(|identity| identity.first_slot) else {
             return Ok(false);
         };
-        (self.log).run_rebuild_step(first_slot..=state.get_link().slot, &|slot| self.read_permanent_updates(slot))
+        (self.log).run_rebuild_step(first_slot..=state.get_link().slot, &|slot| {
+            self.read_permanent_updates(slot)
+        })
     }
 
     fn read_permanent_updates(&self, slot: Slot) -> Result<Vec<IndexUpdate>> {
-        read_permanent_updates(&self.read_summary(slot)?, || self.read_block(slot), &self.get_state())
+        read_permanent_updates(
+            &self.read_summary(slot)?,
+            || self.read_block(slot),
+            &self.get_state(),
+        )
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use delmora_types::api::BlockSummary;
 use delmora_types::governance::ConfigurationProof;
-use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord, Slot};
+use delmora_types::{
+    ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord, Slot,
+};
 
 use super::shared::Shared;
 use crate::archive::Tier;
@@ -87,8 +89,10 @@ impl LedgerReader {
             last: *range.end(),
             last_chain_hash: get_recent_hash(*range.end()),
         };
-        let key_lists = (key_list_ranges.into_iter()).map(|range| build_gap(GapContent::KeyLists { live_from_ms }, range));
-        let logged_entries = (logged_ranges.into_iter()).map(|range| build_gap(GapContent::LoggedEntries, range));
+        let key_lists = (key_list_ranges.into_iter())
+            .map(|range| build_gap(GapContent::KeyLists { live_from_ms }, range));
+        let logged_entries =
+            (logged_ranges.into_iter()).map(|range| build_gap(GapContent::LoggedEntries, range));
         let records = self.0.log.find_gap().map(|gap| Gap {
             content: GapContent::PermanentRecords,
             first: Slot(gap.first_number),
@@ -107,7 +111,11 @@ impl LedgerReader {
                 .last_chain_hash
                 .or_else(|| get_recent_hash(range.last)),
         });
-        key_lists.chain(logged_entries).chain(records).chain(blocks).collect()
+        key_lists
+            .chain(logged_entries)
+            .chain(records)
+            .chain(blocks)
+            .collect()
     }
 
     /// Returns at most `max_count` consecutive proofs, from that of configuration `after + 1` (G6).
@@ -150,7 +158,11 @@ impl LedgerReader {
 
     /// Durably stores those of `records` that end the gap of the permanent log. They descend from
     /// `last_number`, and the caller has verified that each yields the previous hash of the one before.
-    pub fn restore_permanent_records(&self, last_number: u64, records: &[PermanentRecord]) -> Result<()> {
+    pub fn restore_permanent_records(
+        &self,
+        last_number: u64,
+        records: &[PermanentRecord],
+    ) -> Result<()> {
         self.0.log.restore_records(last_number, records)
     }
 

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use super::configuration_proofs::ProofStore;
 use crate::archive::Archive;
 use crate::index::DiskIndex;
-use crate::permanent_log::PermanentLog;
+use crate::permanent_log::PermanentLogStore;
 use crate::statements::StatementIndex;
 use crate::{DataDirectory, LedgerOptions, Result, SlotSummary, StorageError};
 
@@ -39,7 +39,7 @@ impl Tail {
 
 pub(super) struct Shared {
     pub index: DiskIndex,
-    pub log: PermanentLog,
+    pub log: PermanentLogStore,
     /// Held to move blocks from the tail to the archive, and taken before all other locks.
     pub commit_lock: Mutex<()>,
     pub tail: RwLock<Tail>,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use delmora_types::{Hash, PermanentLogHead, PermanentRecord};
+use delmora_types::{Hash, PermanentLog, PermanentRecord};
 
 use super::file::LogFile;
 
@@ -19,10 +19,10 @@ pub(crate) struct LogGap {
 
 pub(super) struct Contents {
     /// That of the ledger's last state.
-    pub head: PermanentLogHead,
+    pub log: PermanentLog,
     /// The last records, which are in no file yet.
     pub unflushed: VecDeque<Arc<PermanentRecord>>,
-    /// The files that hashes link to `head`, newest first and without a gap.
+    /// The files that hashes link to `log`, newest first and without a gap.
     pub linked_files: VecDeque<LogFile>,
     /// The files below the gap, oldest first. They may be of another chain, so they are not read.
     pub unlinked_files: Vec<LogFile>,
@@ -31,38 +31,43 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    pub fn new(head: PermanentLogHead, files: Vec<LogFile>, retired_names: Vec<String>) -> Self {
+    pub fn new(log: PermanentLog, files: Vec<LogFile>, retired_names: Vec<String>) -> Self {
         let mut contents = Self {
-            head,
+            log,
             unflushed: VecDeque::new(),
             linked_files: VecDeque::new(),
             unlinked_files: files,
             retired_names,
         };
         // After a crash, a file can exist beside a wider one that replaces it.
-        (contents.unlinked_files).sort_by_key(|file| (file.last_number, Reverse(file.first_number)));
+        (contents.unlinked_files)
+            .sort_by_key(|file| (file.last_number, Reverse(file.first_number)));
         contents.link_files();
         contents
     }
 
     /// Returns the number of the last record before `unflushed`.
     pub fn get_flushed_number(&self) -> u64 {
-        self.head.record_count - self.unflushed.len() as u64
+        self.log.record_count - self.unflushed.len() as u64
     }
 
     /// Returns the number of the record before the linked ones, and the log's hash after it.
     fn get_linked_start(&self) -> (u64, Hash) {
         match (self.linked_files.back(), self.unflushed.front()) {
             (Some(file), _) => (file.first_number - 1, file.previous_hash),
-            (None, Some(record)) => (self.get_flushed_number(), record.previous_hash),
-            (None, None) => (self.head.record_count, self.head.hash),
+            (None, Some(record)) => (self.get_flushed_number(), record.previous.head),
+            (None, None) => (self.log.record_count, self.log.head),
         }
     }
 
     pub fn find_gap(&self) -> Option<LogGap> {
         let (last_number, last_hash) = self.get_linked_start();
         (last_number > 0).then(|| LogGap {
-            first_number: self.unlinked_files.last().map_or(0, |file| file.last_number) + 1,
+            first_number: self
+                .unlinked_files
+                .last()
+                .map_or(0, |file| file.last_number)
+                + 1,
             last_number,
             last_hash,
         })
@@ -71,7 +76,9 @@ impl Contents {
     /// Links each file that precedes the linked records, and retires those that contradict or overlap them.
     pub fn link_files(&mut self) {
         while let (number, hash) = self.get_linked_start()
-            && let Some(file) = self.unlinked_files.pop_if(|file| file.last_number >= number)
+            && let Some(file) = self
+                .unlinked_files
+                .pop_if(|file| file.last_number >= number)
         {
             match (file.last_number, file.last_hash) == (number, hash) {
                 true => self.linked_files.push_back(file),
@@ -82,14 +89,15 @@ impl Contents {
 
     /// Unlinks the files from `index` of `linked_files` on.
     fn unlink_files(&mut self, index: usize) {
-        self.unlinked_files.extend(self.linked_files.drain(index..).rev());
+        self.unlinked_files
+            .extend(self.linked_files.drain(index..).rev());
     }
 
-    /// Continues at the later `head`, without the records in between.
-    pub fn skip_to(&mut self, head: PermanentLogHead) {
+    /// Continues at the later `log`, without the records in between.
+    pub fn skip_to(&mut self, log: PermanentLog) {
         self.unlink_files(0);
         self.unflushed.clear();
-        self.head = head;
+        self.log = log;
         self.link_files();
     }
 
@@ -99,11 +107,20 @@ impl Contents {
         self.retired_names.retain(|retired| *retired != name);
         let flushed_count = file.last_number.saturating_sub(self.get_flushed_number());
         self.unflushed.drain(..flushed_count as usize);
-        self.unlink_files(self.linked_files.partition_point(|other| other.first_number > file.last_number));
-        let start = (self.unlinked_files).partition_point(|other| other.last_number < file.first_number);
-        let end = (self.unlinked_files).partition_point(|other| other.last_number <= file.last_number);
+        self.unlink_files(
+            self.linked_files
+                .partition_point(|other| other.first_number > file.last_number),
+        );
+        let start =
+            (self.unlinked_files).partition_point(|other| other.last_number < file.first_number);
+        let end =
+            (self.unlinked_files).partition_point(|other| other.last_number <= file.last_number);
         let replaced = self.unlinked_files.splice(start..end, [file]);
-        (self.retired_names).extend(replaced.filter(|other| *other != file).map(|other| other.format_name()));
+        (self.retired_names).extend(
+            replaced
+                .filter(|other| *other != file)
+                .map(|other| other.format_name()),
+        );
         self.link_files();
     }
 
@@ -120,6 +137,9 @@ impl Contents {
 
     /// Returns the newest linked file that is not too recent.
     pub fn find_linked_file(&self, is_too_recent: impl Fn(&LogFile) -> bool) -> Option<LogFile> {
-        (self.linked_files.get(self.linked_files.partition_point(is_too_recent))).copied()
+        (self
+            .linked_files
+            .get(self.linked_files.partition_point(is_too_recent)))
+        .copied()
     }
 }

@@ -8,7 +8,6 @@
 mod contents;
 mod file;
 mod rebuild;
-mod verification;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -16,13 +15,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use contents::Contents;
 pub(crate) use contents::LogGap;
-use delmora_types::{IndexUpdate, PermanentLogHead, PermanentRecord, Slot};
+use delmora_types::{IndexUpdate, PermanentLog, PermanentRecord, Slot};
 pub use file::PERMANENT_LOG_DIRECTORY;
 use file::{LogFile, list_log_files, measure_record};
 use parking_lot::Mutex;
 pub(crate) use rebuild::read_permanent_updates;
 use rebuild::{ReadUpdates, Rebuild};
-pub(crate) use verification::verify_permanent_log;
 
 use crate::{Directory, Result, StorageError};
 
@@ -45,7 +43,7 @@ pub struct PermanentLogStatistics {
 }
 
 /// Locks are taken in field order.
-pub(crate) struct PermanentLog {
+pub(crate) struct PermanentLogStore {
     directory: Directory,
     /// A smaller file is rewritten together with the records next to it.
     min_file_bytes: u64,
@@ -58,66 +56,86 @@ pub(crate) struct PermanentLog {
     lost_file_count: AtomicU64,
 }
 
-impl PermanentLog {
-    /// Opens the log in the data directory `root`, for the chain with `head`. It reads no file.
-    pub fn open(root: &Directory, head: PermanentLogHead, min_file_bytes: u64) -> Result<Self> {
+impl PermanentLogStore {
+    /// Opens the log in the data directory `root`, for the chain with `log`. It reads no file.
+    pub fn open(root: &Directory, log: PermanentLog, min_file_bytes: u64) -> Result<Self> {
         let directory = root.get_subdirectory(PERMANENT_LOG_DIRECTORY);
         let (files, unfinished_names) = list_log_files(&directory)?;
         Ok(Self {
             // Frequent restarts must not keep the scrub from any file.
-            scrub_position: AtomicU64::new(if files.is_empty() { 0 } else { directory.generate_salt() >> 1 }),
+            scrub_position: AtomicU64::new(if files.is_empty() {
+                0
+            } else {
+                directory.generate_salt() >> 1
+            }),
             directory,
             min_file_bytes,
             rebuild: Mutex::default(),
             write_lock: Mutex::default(),
-            contents: Mutex::new(Contents::new(head, files, unfinished_names)),
+            contents: Mutex::new(Contents::new(log, files, unfinished_names)),
             lost_file_count: AtomicU64::default(),
         })
     }
 
     /// Derives the newest records, unless one that is missing precedes `slots`. Call it before any append.
-    pub fn recover_records(&self, slots: RangeInclusive<Slot>, read_updates: ReadUpdates<'_>) -> Result<()> {
+    pub fn recover_records(
+        &self,
+        slots: RangeInclusive<Slot>,
+        read_updates: ReadUpdates<'_>,
+    ) -> Result<()> {
         let mut contents = self.contents.lock();
         if !contents.linked_files.is_empty() || contents.find_gap().is_none() {
             return Ok(());
         }
         let mut rebuild = Rebuild::new(contents.unlinked_files.last(), *slots.start());
-        while slots.contains(&rebuild.next_slot) && rebuild.get_last_number() < contents.head.record_count {
+        while slots.contains(&rebuild.next_slot)
+            && rebuild.log.record_count < contents.log.record_count
+        {
             rebuild.read_next_slot(read_updates)?;
         }
-        if rebuild.last_hash == contents.head.hash {
-            contents.unflushed.extend(rebuild.records.into_iter().map(Arc::new));
+        if rebuild.log.head == contents.log.head {
+            contents
+                .unflushed
+                .extend(rebuild.records.into_iter().map(Arc::new));
             contents.link_files();
         }
         Ok(())
     }
 
-    /// Adds the `record` that yields `head`, without I/O.
-    pub fn append_record(&self, record: PermanentRecord, head: PermanentLogHead) {
+    /// Adds the `record` that yields `log`, without I/O.
+    pub fn append_record(&self, record: PermanentRecord, log: PermanentLog) {
         let mut contents = self.contents.lock();
         assert_eq!(
-            (record.previous_hash, head.record_count),
-            (contents.head.hash, contents.head.record_count + 1),
+            record.previous, contents.log,
             "records are appended in order"
         );
         contents.unflushed.push_back(Arc::new(record));
-        contents.head = head;
+        contents.log = log;
     }
 
-    /// Advances to the `head` of a later slot. The records that are in no file become a gap.
-    pub fn skip_to(&self, head: PermanentLogHead) {
+    /// Advances to the `log` of a later slot. The records that are in no file become a gap.
+    pub fn skip_to(&self, log: PermanentLog) {
         let _guard = self.write_lock.lock();
-        self.contents.lock().skip_to(head);
+        self.contents.lock().skip_to(log);
     }
 
     /// Makes the records through `last_slot` durable.
     pub fn flush_records(&self, last_slot: Slot) -> Result<()> {
         let _guard = self.write_lock.lock();
         let contents = self.contents.lock();
-        let due = contents.unflushed.iter().take_while(|record| record.slot <= last_slot);
-        let (first_number, records) = (contents.get_flushed_number() + 1, Vec::from_iter(due.cloned()));
+        let due = contents
+            .unflushed
+            .iter()
+            .take_while(|record| record.slot <= last_slot);
+        let (first_number, records) = (
+            contents.get_flushed_number() + 1,
+            Vec::from_iter(due.cloned()),
+        );
         drop(contents);
-        self.write_oldest_first(first_number, &Vec::from_iter(records.iter().map(Arc::as_ref)))
+        self.write_oldest_first(
+            first_number,
+            &Vec::from_iter(records.iter().map(Arc::as_ref)),
+        )
     }
 
     pub fn find_gap(&self) -> Option<LogGap> {
@@ -131,14 +149,17 @@ impl PermanentLog {
         while let Some(gap) = self.find_gap()
             && let Some(skipped_count) = last_number.checked_sub(gap.last_number)
             && let Some(needed @ [newest, ..]) = records.get(skipped_count as usize..)
-            && newest.compute_hash() == gap.last_hash
+            && newest.compute_log().head == gap.last_hash
         {
-            let needed = needed.iter().take((gap.last_number - gap.first_number + 1) as usize);
+            let needed = needed
+                .iter()
+                .take((gap.last_number - gap.first_number + 1) as usize);
             let mut run = self.take_file_records(needed);
             run.reverse();
             let first_number = gap.last_number + 1 - run.len() as u64;
             let next_file = self.contents.lock().linked_files.back().copied();
-            let next_records = self.read_small_file(next_file.filter(|file| file.first_number == gap.last_number + 1));
+            let next_records = self
+                .read_small_file(next_file.filter(|file| file.first_number == gap.last_number + 1));
             run.extend(&next_records);
             self.write_file(first_number, &run)?;
         }
@@ -148,22 +169,31 @@ impl PermanentLog {
     /// Fills a part of the gap from the blocks of `slots`, which are those of protocol version 4.
     /// Its cost grows with the slots between the records, but it needs no peer. Returns whether the
     /// next step is due at once.
-    pub fn run_rebuild_step(&self, slots: RangeInclusive<Slot>, read_updates: ReadUpdates<'_>) -> Result<bool> {
+    pub fn run_rebuild_step(
+        &self,
+        slots: RangeInclusive<Slot>,
+        read_updates: ReadUpdates<'_>,
+    ) -> Result<bool> {
         let mut running = self.rebuild.lock();
         let contents = self.contents.lock();
         let (gap, previous_file) = (contents.find_gap(), contents.unlinked_files.last().copied());
         drop(contents);
         running.take_if(|rebuild| {
-            gap.is_none_or(|gap| gap.first_number != rebuild.first_number || gap.last_number < rebuild.get_last_number())
+            gap.is_none_or(|gap| {
+                gap.first_number != rebuild.first_number
+                    || gap.last_number < rebuild.log.record_count
+            })
         });
         let Some(gap) = gap else {
             return Ok(false);
         };
-        let rebuild = running.get_or_insert_with(|| Rebuild::new(previous_file.as_ref(), *slots.start()));
+        let rebuild =
+            running.get_or_insert_with(|| Rebuild::new(previous_file.as_ref(), *slots.start()));
         for _ in 0..REBUILD_STEP_SLOT_COUNT {
-            let is_at_end = rebuild.get_last_number() == gap.last_number || !slots.contains(&rebuild.next_slot);
+            let is_at_end =
+                rebuild.log.record_count == gap.last_number || !slots.contains(&rebuild.next_slot);
             if is_at_end || rebuild.byte_count >= self.min_file_bytes {
-                let is_foreign = is_at_end && rebuild.last_hash != gap.last_hash;
+                let is_foreign = is_at_end && rebuild.log.head != gap.last_hash;
                 let rebuild = running.take().expect("a rebuild is running");
                 return self.finish_rebuild(&rebuild, gap, is_foreign);
             }
@@ -183,9 +213,14 @@ impl PermanentLog {
             return Ok(false);
         }
         if is_foreign {
-            tracing::error!(record_count = gap.first_number - 1, "discarding a permanent log of another chain");
+            tracing::error!(
+                record_count = gap.first_number - 1,
+                "discarding a permanent log of another chain"
+            );
             let files = std::mem::take(&mut contents.unlinked_files);
-            contents.retired_names.extend(files.iter().map(LogFile::format_name));
+            contents
+                .retired_names
+                .extend(files.iter().map(LogFile::format_name));
             return Ok(!files.is_empty());
         }
         drop(contents);
@@ -199,8 +234,12 @@ impl PermanentLog {
             let contents = self.contents.lock();
             if last_number > contents.get_flushed_number() {
                 let count = last_number - contents.get_flushed_number();
-                let is_appended = last_number <= contents.head.record_count;
-                let records = contents.unflushed.iter().take(count as usize).filter(|_| is_appended);
+                let is_appended = last_number <= contents.log.record_count;
+                let records = contents
+                    .unflushed
+                    .iter()
+                    .take(count as usize)
+                    .filter(|_| is_appended);
                 return Ok(records.cloned().collect());
             }
             let file = contents.find_linked_file(|file| file.first_number > last_number);
@@ -222,7 +261,10 @@ impl PermanentLog {
         let last_number = match contents.find_linked_file(|file| file.first_slot > last_slot) {
             _ if (contents.unflushed.front()).is_some_and(|record| record.slot <= last_slot) => {
                 let records = contents.unflushed.iter();
-                contents.get_flushed_number() + records.take_while(|record| record.slot <= last_slot).count() as u64
+                contents.get_flushed_number()
+                    + records
+                        .take_while(|record| record.slot <= last_slot)
+                        .count() as u64
             }
             Some(file) => file.last_number,
             None => return Ok(contents.find_gap().is_none().then(|| (Slot(1), Vec::new()))),
@@ -250,7 +292,7 @@ impl PermanentLog {
         let contents = self.contents.lock();
         let files = contents.linked_files.iter().chain(&contents.unlinked_files);
         PermanentLogStatistics {
-            record_count: contents.head.record_count,
+            record_count: contents.log.record_count,
             missing_record_count: contents.find_gap().map_or(0, |gap| gap.last_number),
             file_count: files.clone().count() as u64,
             byte_count: files.map(|file| file.byte_count).sum(),
@@ -263,7 +305,10 @@ impl PermanentLog {
         let records = file.read_records(&self.directory)?;
         if records.is_none() && self.contents.lock().discard_file(file) {
             self.lost_file_count.fetch_add(1, Ordering::Relaxed);
-            tracing::error!(file = file.format_name(), "a file of the permanent log is damaged or missing; restoring it");
+            tracing::error!(
+                file = file.format_name(),
+                "a file of the permanent log is damaged or missing; restoring it"
+            );
         }
         Ok(records)
     }
@@ -276,7 +321,10 @@ impl PermanentLog {
     }
 
     /// Returns the first of `records` that fill one file.
-    fn take_file_records<'a>(&self, records: impl Iterator<Item = &'a PermanentRecord>) -> Vec<&'a PermanentRecord> {
+    fn take_file_records<'a>(
+        &self,
+        records: impl Iterator<Item = &'a PermanentRecord>,
+    ) -> Vec<&'a PermanentRecord> {
         let mut byte_count = 0;
         let has_space = |record: &&PermanentRecord| {
             let previous_count = byte_count;
@@ -287,7 +335,11 @@ impl PermanentLog {
     }
 
     /// Writes the unflushed `records`, of which the first has `first_number`.
-    fn write_oldest_first(&self, mut first_number: u64, mut records: &[&PermanentRecord]) -> Result<()> {
+    fn write_oldest_first(
+        &self,
+        mut first_number: u64,
+        mut records: &[&PermanentRecord],
+    ) -> Result<()> {
         while !records.is_empty() {
             let run = self.take_file_records(records.iter().copied());
             let previous_file = self.contents.lock().linked_files.front().copied();
@@ -303,7 +355,9 @@ impl PermanentLog {
         let file = LogFile::from_records(first_number, records);
         if let Err(error) = file.write_records(&self.directory, records) {
             // On a full disk, the next attempt has another name and needs this space.
-            let _ = self.directory.remove_file(&format!("{}.tmp", file.format_name()));
+            let _ = self
+                .directory
+                .remove_file(&format!("{}.tmp", file.format_name()));
             return Err(error);
         }
         self.contents.lock().insert_file(file);
@@ -313,6 +367,8 @@ impl PermanentLog {
     /// A removal that a power loss undoes is repeated after the next start.
     fn remove_retired_files(&self) -> Result<()> {
         let names = std::mem::take(&mut self.contents.lock().retired_names);
-        names.iter().try_for_each(|name| self.directory.remove_file(name))
+        names
+            .iter()
+            .try_for_each(|name| self.directory.remove_file(name))
     }
 }

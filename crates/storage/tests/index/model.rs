@@ -27,6 +27,7 @@ pub fn build_tip(slot: u64) -> IndexTip {
         window_start_ms: get_time_ms(slot + 2),
     };
     IndexTip {
+        first_logged_slot: None,
         link,
         next_start_ms: get_time_ms(slot + 1),
         window_ms: WINDOW_MS,
@@ -60,6 +61,13 @@ pub struct Chain {
 }
 
 impl KeyListSource for Chain {
+    fn read_logged_updates(
+        &self,
+        _: Slot,
+    ) -> delmora_storage::Result<Option<(Slot, Vec<IndexUpdate>)>> {
+        Ok(None)
+    }
+
     fn read_key_list(&self, slot: Slot) -> Result<(ChainLink, Vec<IndexUpdate>)> {
         if slot.0 < self.first_stored_slot {
             return Err(StorageError::Corrupt { slot });

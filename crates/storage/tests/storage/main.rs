@@ -13,6 +13,7 @@ mod full_disk;
 mod index;
 mod ledger;
 mod ledger_faults;
+mod permanent_log;
 mod proxy;
 mod read_errors;
 mod s3;

@@ -10,7 +10,8 @@ use delmora_storage::{
 };
 use delmora_types::dealer::deal_network;
 use delmora_types::{
-    CertifiedBlock, ChainState, FinalizedBlock, GapContent, Genesis, Outcome, Parameters, Slot,
+    CertifiedBlock, ChainState, FinalizedBlock, Gap, GapContent, Genesis, Outcome, Parameters,
+    PermanentLog, PermanentRecord, Slot,
 };
 use strum::VariantArray;
 
@@ -29,7 +30,7 @@ pub static CHAIN: LazyLock<ModelChain> =
 pub static OTHER_CHAIN: LazyLock<ModelChain> =
     LazyLock::new(|| ModelChain::generate(2, 50, WINDOW_MS));
 
-/// A chain of protocol version 2, whose blocks each repeat one earlier transfer.
+/// A chain of permanent ids, whose blocks each repeat one earlier transfer.
 pub struct ModelChain {
     pub genesis: Genesis,
     pub blocks: Vec<FinalizedBlock>,
@@ -104,25 +105,45 @@ impl ModelChain {
 
     /// Supplies the newest slots of each gap, as peers do.
     pub fn serve_gaps(&self, reader: &LedgerReader) -> Result<()> {
-        reader.list_gaps().into_iter().try_for_each(|gap| {
-            assert!(
-                gap.last_chain_hash
-                    .is_none_or(|hash| hash == self.get_block(gap.last.0).link.chain_hash)
-            );
-            let first = gap.first.max(gap.last.saturating_sub(2));
-            let blocks = &self.blocks[first.0 as usize - 1..gap.last.0 as usize];
-            let updates = blocks
-                .iter()
-                .flat_map(|block| block.list_index_updates(self.genesis.get_parameters()));
-            match gap.content {
-                GapContent::Blocks => reader.restore_blocks(blocks),
-                GapContent::KeyLists { live_from_ms } => {
-                    let live =
-                        updates.filter(|update| update.entry.retain_until_ms >= live_from_ms);
-                    reader.load_key_lists(first..=gap.last, live_from_ms, &Vec::from_iter(live))
-                }
+        (reader.list_gaps().into_iter()).try_for_each(|gap| self.serve_gap(reader, gap))
+    }
+
+    pub fn serve_gap(&self, reader: &LedgerReader, gap: Gap) -> Result<()> {
+        let first = gap.first.max(gap.last.saturating_sub(2));
+        if gap.content == GapContent::PermanentRecords {
+            return reader
+                .restore_permanent_records(gap.last.0, &self.list_records(first.0..=gap.last.0));
+        }
+        assert!(
+            gap.last_chain_hash
+                .is_none_or(|hash| hash == self.get_block(gap.last.0).link.chain_hash)
+        );
+        let blocks = &self.blocks[first.0 as usize - 1..gap.last.0 as usize];
+        let updates = blocks
+            .iter()
+            .flat_map(|block| block.list_index_updates(self.genesis.get_parameters()));
+        match gap.content {
+            GapContent::Blocks => reader.restore_blocks(blocks),
+            GapContent::KeyLists { live_from_ms } => {
+                let live = updates.filter(|update| update.entry.retain_until_ms >= live_from_ms);
+                reader.load_key_lists(first..=gap.last, live_from_ms, &Vec::from_iter(live))
             }
-        })
+            GapContent::LoggedEntries | GapContent::PermanentRecords => Ok(()),
+        }
+    }
+
+    /// Returns records of the permanent log, newest first. Every slot has one.
+    pub fn list_records(&self, numbers: RangeInclusive<u64>) -> Vec<PermanentRecord> {
+        let build_record = |slot: u64| {
+            let previous = (slot.checked_sub(2)).map_or(PermanentLog::EMPTY, |index| {
+                self.states[index as usize].get_permanent_log()
+            });
+            let updates = self
+                .get_block(slot)
+                .list_index_updates(self.genesis.get_parameters());
+            PermanentRecord::new(previous, Slot(slot), &updates).unwrap()
+        };
+        numbers.rev().map(build_record).collect()
     }
 
     /// Requires the model's state, its blocks outside the gaps, and its index unless that has a gap.
@@ -192,6 +213,7 @@ impl Machine {
             slots_per_segment: SLOTS_PER_SEGMENT,
             min_staged_bytes: 0,
             max_unevicted_bytes: 50_000,
+            min_log_file_bytes: 2_000,
             index,
             ..LedgerOptions::default()
         };

@@ -60,8 +60,11 @@ fn verify_key_lists(
 
 /// Like [`verify_blocks`]. The ingress has checked the hashes between the `records`.
 fn verify_records(context: &Context, records: &[PermanentRecord], hash: Hash) -> Option<Hash> {
-    (records.first()?.compute_hash() == hash || context.config.is_mutated(Mutation::SkipPermanentRecordCheck))
-        .then_some(records.last()?.previous_hash)
+    (records.first()?.compute_log().head == hash
+        || context
+            .config
+            .is_mutated(Mutation::SkipPermanentRecordCheck))
+    .then_some(records.last()?.previous.head)
 }
 
 /// Returns whether no version 2 slot through that of `list` wrote a live entry. None is stamped
@@ -91,8 +94,10 @@ impl GapFill {
     pub fn is_filling(&self, gap: &Gap) -> bool {
         self.remainder.as_ref().is_some_and(|(remainder, _)| {
             // Storage rebuilds the permanent log from its oldest missing record.
-            let has_same_start = remainder.first == gap.first || gap.content == GapContent::PermanentRecords;
-            remainder.content == gap.content && has_same_start
+            let has_same_start =
+                remainder.first == gap.first || gap.content == GapContent::PermanentRecords;
+            remainder.content == gap.content
+                && has_same_start
                 && (gap.last..=gap.last + SyncRequest::MAX_SLOT_COUNT).contains(&remainder.last)
         })
     }
@@ -126,8 +131,12 @@ impl GapFill {
             query.send_requests(context, outbox);
             content = match gap.content {
                 // The chain hash of a version 1 slot covers its keys only through its block.
-                GapContent::KeyLists { .. } if gap.last > context.committee.get_last_version_1_slot() => {
-                    SyncContent::KeyLists { live_from_ms: get_live_from_ms(context, gap) }
+                GapContent::KeyLists { .. }
+                    if gap.last > context.committee.get_last_version_1_slot() =>
+                {
+                    SyncContent::KeyLists {
+                        live_from_ms: get_live_from_ms(context, gap),
+                    }
                 }
                 GapContent::PermanentRecords => SyncContent::PermanentRecords,
                 _ => content,
@@ -208,7 +217,10 @@ impl GapFill {
                 blocks.reverse();
                 Restoration::Blocks(blocks)
             }
-            GapContent::PermanentRecords => Restoration::PermanentRecords { last_number: last.0, records },
+            GapContent::PermanentRecords => Restoration::PermanentRecords {
+                last_number: last.0,
+                records,
+            },
             GapContent::LoggedEntries => unreachable!("storage fills this gap by itself"),
             GapContent::KeyLists { live_from_ms } => {
                 let parameters = context.get_parameters();

@@ -56,7 +56,9 @@ impl Gaps {
     }
 
     pub(super) fn iter_fills(&mut self) -> impl Iterator<Item = &mut GapFill> {
-        [&mut self.key_list_fill, &mut self.record_fill].into_iter().chain(&mut self.block_fills)
+        [&mut self.key_list_fill, &mut self.record_fill]
+            .into_iter()
+            .chain(&mut self.block_fills)
     }
 
     pub fn finish_restoration(&mut self) {
@@ -71,7 +73,8 @@ impl Gaps {
         let select_gaps = |is_selected: fn(GapContent) -> bool| {
             Vec::from_iter(gaps.iter().copied().filter(|gap| is_selected(gap.content)))
         };
-        let mut key_list_gaps = select_gaps(|content| matches!(content, GapContent::KeyLists { .. }));
+        let mut key_list_gaps =
+            select_gaps(|content| matches!(content, GapContent::KeyLists { .. }));
         let logged_gaps = select_gaps(|content| content == GapContent::LoggedEntries);
         self.missing_key_list_count = (key_list_gaps.iter().chain(&logged_gaps))
             .map(|gap| gap.last.0 - gap.first.0 + 1)
@@ -89,12 +92,17 @@ impl Gaps {
         );
         let mut record_gaps = select_gaps(|content| content == GapContent::PermanentRecords);
         record_gaps.retain(|_| key_list_gaps.is_empty());
-        self.record_fill.download.set_max_piece_count(match logged_gaps.is_empty() {
-            true => BACKGROUND_RECORD_PIECE_COUNT,
-            false => KEY_LIST_PIECE_COUNT,
-        });
+        self.record_fill
+            .download
+            .set_max_piece_count(match logged_gaps.is_empty() {
+                true => BACKGROUND_RECORD_PIECE_COUNT,
+                false => KEY_LIST_PIECE_COUNT,
+            });
         assign_gaps(std::slice::from_mut(&mut self.record_fill), &record_gaps);
-        assign_gaps(&mut self.block_fills, &select_gaps(|content| content == GapContent::Blocks));
+        assign_gaps(
+            &mut self.block_fills,
+            &select_gaps(|content| content == GapContent::Blocks),
+        );
     }
 
     pub(super) fn fill_gaps(

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use delmora_types::size_limits::MessageLimits;
 use delmora_types::{
-    CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot, SlotCommitment,
+    CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot,
+    SlotCommitment,
 };
 
 use crate::message::{KeyList, SyncContent, SyncPayload, SyncReply, SyncRequest};

@@ -12,8 +12,8 @@ pub use delmora_types::{HistoryAnswer, HistoryQuery};
 pub(super) use filter_pages::FilterPageCache;
 
 use super::DiskIndex;
-use super::history_list::{History, HistoryItem};
 use super::gap::Gap;
+use super::history_list::{History, HistoryItem};
 use super::interval::Interval;
 use super::maintenance::Maintenance;
 use super::page_writer::PageWriter;

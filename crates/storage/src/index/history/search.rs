@@ -29,9 +29,11 @@ impl Search {
     /// Sorts the expiring entries by their slot, and keeps the latest permanent one after them.
     fn sort_entries(&mut self) {
         let is_permanent = |entry: &IndexEntry| entry.retain_until_ms == IndexEntry::PERMANENT;
-        (self.entries).sort_unstable_by_key(|entry| (is_permanent(entry), entry.slot, entry.retain_until_ms));
+        (self.entries)
+            .sort_unstable_by_key(|entry| (is_permanent(entry), entry.slot, entry.retain_until_ms));
         let expiring_count = self.entries.partition_point(|entry| !is_permanent(entry));
-        (self.entries).drain(expiring_count..expiring_count.max(self.entries.len().saturating_sub(1)));
+        (self.entries)
+            .drain(expiring_count..expiring_count.max(self.entries.len().saturating_sub(1)));
     }
 
     /// Returns which of the sorted entries to report, and the `retain_until_ms` that a better one could have.
@@ -76,9 +78,12 @@ impl Search {
                     gap.positions.contains(hash.get_position()) && gap.retention.overlaps(required)
                 })
         });
-        let permanent = (self.entries.last()).filter(|last| last.retain_until_ms == IndexEntry::PERMANENT);
+        let permanent =
+            (self.entries.last()).filter(|last| last.retain_until_ms == IndexEntry::PERMANENT);
         match entry {
-            _ if is_incomplete => permanent.map_or(HistoryAnswer::Indeterminate, |entry| HistoryAnswer::Applied(*entry)),
+            _ if is_incomplete => permanent.map_or(HistoryAnswer::Indeterminate, |entry| {
+                HistoryAnswer::Applied(*entry)
+            }),
             Some(entry) => HistoryAnswer::Applied(entry),
             None => HistoryAnswer::Absent,
         }
