@@ -84,11 +84,7 @@ impl LocalNetwork {
     /// Deletes the runtime record of the stopped validator `index`, as a boot of its host does.
     pub fn reboot_host(&self, index: usize) {
         let key = self.keys.validator_keys[index].get_public_key();
-        for path in
-            delmora_node::list_runtime_record_paths(&self.keys.genesis.get_network_id(), &key)
-        {
-            let _ = fs::remove_file(path);
-        }
+        remove_runtime_record(&self.keys.genesis, &key);
     }
 
     /// Returns a directory with the genesis, each `key-INDEX.json`, and `member.toml` of member 0,

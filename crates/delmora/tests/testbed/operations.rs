@@ -289,6 +289,11 @@ fn verify_distinguishes_another_chain_from_an_outage() {
     for index in 0..VALIDATOR_COUNT {
         let operator = network.get_directory(index);
         fs::remove_dir_all(operator.join("data")).unwrap();
+        // A boot deletes the runtime record, which would prevent this false first start.
+        let genesis = delmora_types::Genesis::load(operator.join("genesis.json")).unwrap();
+        for validator in genesis.get_validators() {
+            remove_runtime_record(&genesis, &validator.public_key);
+        }
         run_successfully(&operator, "init --config validator.toml");
     }
     let mut validators = network.start_validators();

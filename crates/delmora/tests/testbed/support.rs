@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use delmora_types::{Genesis, PublicKey};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
@@ -132,6 +133,12 @@ pub fn find_free_ports() -> u16 {
         std::mem::forget(bind_port(16)?);
         ((0..16).all(|offset| bind_port(offset).is_some())).then_some(first_port)
     })
+}
+
+pub fn remove_runtime_record(genesis: &Genesis, public_key: &PublicKey) {
+    for path in delmora_node::list_runtime_record_paths(&genesis.get_network_id(), public_key) {
+        let _ = std::fs::remove_file(path);
+    }
 }
 
 pub fn send_signal(pid: u64, signal: Signal) {
