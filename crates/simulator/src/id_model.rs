@@ -78,6 +78,12 @@ impl IdModel {
         )
     }
 
+    /// Returns the oldest dated id that version 3 paid outside its range, and that `member` has not imported.
+    pub fn find_unimported_dated_id(&self, member: MemberId) -> Option<[u8; 16]> {
+        let mut ids = self.members.get(&member)?.unimported.keys().copied();
+        ids.find(|id| read_time_ms(*id).is_some())
+    }
+
     /// Returns the first and the last timestamp of a dated id's range.
     fn get_range_ms(&self, id: [u8; 16]) -> Option<(u64, u64)> {
         let (time_ms, margin_ms) = (read_time_ms(id)?, self.window_ms / 8);

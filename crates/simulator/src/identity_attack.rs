@@ -39,7 +39,10 @@ impl Simulation {
             },
             (5, _) => self.create_migration_step(fresh),
             _ if self.get_process(origin).is_none() => return,
-            _ => {
+            (choice, _) => {
+                let unimported = self.chain.ids.find_unimported_dated_id(key.debtor_member);
+                let id = unimported.filter(|_| choice == 6).unwrap_or(key.id);
+                let key = TransferKey { id, ..key };
                 let claim = AbsenceClaim {
                     key,
                     expires_at_ms: AbsenceClaim::WHOLE_ID,
