@@ -13,7 +13,8 @@ The client of 0.4.0 searched history for earlier uses of each id: 1,988 lines, a
   That was too narrow: the model test found a *renewal* that was stamped before the first date, `finalized` for one machine and `paid_before_date` for another. Now any later deadline counts too, if the block is at most ten minutes before the date.
   Without that bound, yesterday evening's payment with a stated deadline of a whole window would pay today's row.
 - The timestamp alone gave a wrong answer without any fault: yesterday's `DAILY-SWEEP` takes effect today, and today's is then `already_finalized`. With a stated date, a use with an earlier date's deadline is therefore `paid_before_date` whenever it was stamped.
-  A renewal and a plain submission are exempt, because there the same bytes are an own first attempt with a short stated deadline, and calling that unpaid invites a second payment. So a plain submission cannot tell these two apart, and a recurring reference must include its period.
+  Exempting renewals was tried, since an own first attempt with a short stated deadline has the same bytes. But renewing today's file then turned that final answer into a false confirmation. So a row whose stated deadline is raised or removed is `paid_before_date`, as in 0.4.0.
+  A plain submission is exempt, because retries with deadlines from the clock are common there. It cannot tell the two apart, so a recurring reference must include its period.
 - 0.4.0 took a transfer without a deadline, as of release 0.1, for the payment of any date. It is now `paid_before_date` like any other earlier use: January's `RENT` does not pay February's.
 
 ## Receipts of versions 2 and 3

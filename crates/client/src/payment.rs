@@ -1,6 +1,6 @@
 //! What a caller asks about: keys and payments.
 
-use delmora_types::api::{FirstDate, IdUse, Verdict, compute_dated_deadline_ms};
+use delmora_types::api::{IdUse, Verdict, compute_dated_deadline_ms};
 use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferBody, TransferKey, TransferRef};
 
 /// What to look up. It converts from a [`TransferKey`], a [`&TransferBody`](TransferBody) or a [`&Transfer`](Transfer).
@@ -163,12 +163,7 @@ impl Payment {
         Ok(Query {
             key: LookupKey { key, expires_at_ms },
             content,
-            first_date: match (self.previous_date_ms, self.date_ms) {
-                (Some(previous_ms), date_ms) => {
-                    FirstDate::Renewed(previous_ms.min(date_ms.unwrap_or(previous_ms)))
-                }
-                (None, date_ms) => date_ms.map_or(FirstDate::Implied, FirstDate::Stated),
-            },
+            first_date_ms: self.previous_date_ms.into_iter().chain(self.date_ms).min(),
         })
     }
 }
@@ -179,7 +174,8 @@ pub(crate) struct Query {
     pub key: LookupKey,
     /// Its signature is not read. `None` matches any content.
     pub content: Option<Transfer>,
-    pub first_date: FirstDate,
+    /// `None` stands for the date that the deadline implies.
+    pub first_date_ms: Option<u64>,
 }
 
 impl From<LookupKey> for Query {
@@ -187,7 +183,7 @@ impl From<LookupKey> for Query {
         Self {
             key,
             content: None,
-            first_date: FirstDate::Implied,
+            first_date_ms: None,
         }
     }
 }
@@ -213,7 +209,7 @@ impl Query {
             timestamp_ms,
             self.content.as_ref().map(Transfer::as_ref),
         )
-        .classify_payment(self.key.into(), self.first_date, parameters)
+        .classify_payment(self.key.into(), self.first_date_ms, parameters)
     }
 
     /// Returns the attempt's deadline, if it is known.

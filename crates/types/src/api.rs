@@ -26,7 +26,7 @@ pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, 
 pub use stream::{BlockStreamItem, decode_frame, encode_frame};
 pub use usage::{IdentityUsage, MemberUsage};
 pub use verdict::{
-    EvidenceVerifier, FirstDate, IdUse, Verdict, compute_dated_deadline_ms, compute_implied_date_ms,
+    EvidenceVerifier, IdUse, Verdict, compute_dated_deadline_ms, compute_implied_date_ms,
 };
 
 /// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response other than results.

@@ -90,7 +90,7 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
             );
             Some(id_use.classify_payment(
                 transfer.as_ref().into(),
-                delmora_types::api::FirstDate::Implied,
+                None,
                 fixture.network.genesis.get_parameters(),
             ))
         }

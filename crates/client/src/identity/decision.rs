@@ -82,7 +82,7 @@ fn select_debit(
             expires_at_ms: debit.expires_at_ms,
             timestamp_ms: debit.timestamp_ms,
         };
-        let verdict = id_use.classify_payment(query.key.into(), query.first_date, parameters);
+        let verdict = id_use.classify_payment(query.key.into(), query.first_date_ms, parameters);
         (verdict, *debit)
     };
     (history.iter_debits(query.key.key.id).map(classify_debit)).max_by_key(|(verdict, debit)| {

@@ -105,6 +105,11 @@ async fn a_payment_of_yesterday_that_took_effect_today_is_not_that_of_today() {
     for (date_ms, previous_date_ms, expected) in [
         (yesterday_ms, None, PaymentStatus::Finalized),
         (today_ms, None, PaymentStatus::PaidBeforeDate),
+        (
+            today_ms + 1000,
+            Some(today_ms),
+            PaymentStatus::PaidBeforeDate,
+        ),
         (today_ms, Some(yesterday_ms), PaymentStatus::Finalized),
     ] {
         let payment = build_payment([1; 16], date_ms, previous_date_ms);
@@ -116,7 +121,7 @@ async fn a_payment_of_yesterday_that_took_effect_today_is_not_that_of_today() {
 }
 
 #[tokio::test]
-async fn a_renewal_finds_a_first_attempt_with_a_short_deadline() {
+async fn a_plain_retry_finds_a_first_attempt_with_a_short_deadline() {
     let network = MockNetwork::start(4).await;
     let (client, now_ms) = (start_client(&network), get_unix_time_ms());
     let body = TransferBody {
@@ -125,11 +130,11 @@ async fn a_renewal_finds_a_first_attempt_with_a_short_deadline() {
         ..build_body()
     };
     expect_finality(client.submit_body(&body, get_secret_key(&network)).await);
-    let renewal = build_payment([1; 16], now_ms, Some(now_ms - 1000));
-    assert_eq!(
-        submit_payment(&client, &network, &renewal).await.status,
-        PaymentStatus::Finalized
-    );
+    let retry = TransferBody {
+        expires_at_ms: now_ms + 120_000,
+        ..body
+    };
+    expect_finality(client.submit_body(&retry, get_secret_key(&network)).await);
 }
 
 #[tokio::test]

@@ -93,17 +93,6 @@ fn compute_validity_ms(parameters: &Parameters) -> u64 {
     window_ms - window_ms / 8
 }
 
-/// The date since which a use of a payment's id is that payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FirstDate {
-    /// The one that the attempt's deadline implies. Without a deadline there is none.
-    Implied,
-    /// The date of a payment that has had no earlier one.
-    Stated(u64),
-    /// The first date of a renewed payment, whose earlier attempts may have had any deadline.
-    Renewed(u64),
-}
-
 /// A body that used an id, as it compares with one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IdUse {
@@ -135,11 +124,11 @@ impl IdUse {
     }
 
     /// Returns what this use means for the payment of `claim`, provided that the id has no other use
-    /// (I3).
+    /// (I3). `first_date_ms` is the payment's earliest date; by default, the one that its deadline implies.
     pub fn classify_payment(
         &self,
         claim: AbsenceClaim,
-        first_date: FirstDate,
+        first_date_ms: Option<u64>,
         parameters: &Parameters,
     ) -> Verdict {
         if self.is_cancellation {
@@ -152,10 +141,10 @@ impl IdUse {
         if self.expires_at_ms == claim.expires_at_ms || claim.key.get_kind() != IdKind::Permanent {
             return Verdict::Finalized;
         }
-        let date_ms = match (first_date, claim.expires_at_ms) {
-            (FirstDate::Stated(date_ms) | FirstDate::Renewed(date_ms), _) => date_ms,
-            (FirstDate::Implied, 0 | AbsenceClaim::UNKNOWN_EXPIRY) => return Verdict::Finalized,
-            (FirstDate::Implied, deadline_ms) => compute_implied_date_ms(deadline_ms, parameters),
+        let date_ms = match (first_date_ms, claim.expires_at_ms) {
+            (Some(date_ms), _) => date_ms,
+            (None, 0 | AbsenceClaim::UNKNOWN_EXPIRY) => return Verdict::Finalized,
+            (None, deadline_ms) => compute_implied_date_ms(deadline_ms, parameters),
         };
         let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
         let precedes_date = if self.timestamp_ms < date_ms {
@@ -165,8 +154,8 @@ impl IdUse {
                 || self.expires_at_ms > deadline_ms
                     && date_ms - self.timestamp_ms > MAX_CLOCK_LEAD_MS
         } else {
-            // Yesterday's payment can take effect today.
-            matches!(first_date, FirstDate::Stated(_))
+            // Yesterday's payment can take effect today. Without a stated date it looks like a retry.
+            first_date_ms.is_some()
                 && (1..deadline_ms.min(claim.expires_at_ms)).contains(&self.expires_at_ms)
         };
         match precedes_date {
@@ -279,11 +268,8 @@ impl TransferResult {
         receipt.verify_inclusion(applied)?;
         verifier.verify_slot_proof(receipt)?;
         let parameters = &verifier.get_parameters();
-        let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted).classify_payment(
-            claim,
-            FirstDate::Implied,
-            parameters,
-        );
+        let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted)
+            .classify_payment(claim, None, parameters);
         if verdict == Verdict::Finalized
             || receipt.proves_only_use(applied, verifier)
             || receipt.decides_claim(applied, claim, parameters)
