@@ -56,3 +56,21 @@ One validator's `unmigrated` starts the check at once, because collecting `f + 1
 ## Absences
 
 With a quorum behind each absence (T1), the proof of a block of the last minute adds nothing: a quorum of retired keys can forge that block too. It is deleted, so `expired` no longer depends on a halt or on the client's clock.
+
+## Measurements
+
+`time_operations` with 100,000 transfers, release builds, alternating, against one devnet of 0.4.0 on three shared cores at a load average of 40:
+
+| Client | Submit, wall | Submit, CPU | Look up, CPU |
+|---|---|---|---|
+| 0.4.0 | 2.74, 2.70, 2.77 s | 2.66, 2.75, 2.73 s | 0.41, 0.39, 0.41 s |
+| This one | 2.80, 2.79, 2.70 s | 2.83, 2.83, 2.83 s | 0.38, 0.37, 0.38 s |
+
+That is about 1 µs more CPU for each submission, or 3%. On real processes, the first submission after the switch took 9.3 s, with the migration of 150,003 ids, in a development build on the same cores.
+
+## Disabled rules
+
+The statement check, its recency, the import of early UUIDv7s, the statement's decision between two uses, the cancellation of a renewal's id and the tolerance of `f + 1` attestations each fail a test when disabled.
+A progress marker that is signed before its imports have receipts first failed none, because the crash test delivered every withheld import in the end. It now also runs with those imports lost.
+
+The mock had hidden one fault that real processes showed: validators' history let the import of an id's first use hide the receipt of its second. The client's answer was `indeterminate`, not wrong.

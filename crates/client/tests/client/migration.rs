@@ -177,11 +177,11 @@ async fn several_machines_migrate_at_once() {
 }
 
 /// The chain applies only the first `marker_count` markers of a run, which then crashes. Its other markers
-/// are proposed one at a time, last first, between attempts to pay the old ids again.
+/// are proposed one at a time, last first, between attempts to pay the old ids again, with or without the imports.
 #[test]
 fn the_migration_survives_a_crash_after_each_marker() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let run_case = |marker_count: usize| {
+    let run_case = |marker_count: usize, loses_imports: bool| {
         let fixture = runtime.block_on(Fixture::start(118));
         let network = &fixture.network;
         network.limit_admissions(Some(marker_count));
@@ -205,7 +205,9 @@ fn the_migration_survives_a_crash_after_each_marker() {
                 .rev()
             {
                 fixture.assert_none_is_paid_again(&fixture.ids[2..]).await;
-                network.finalize_transfers(&[marker]).await;
+                if !loses_imports || marker.as_ref().get_currency() != "#IM" {
+                    network.finalize_transfers(&[marker]).await;
+                }
             }
             fixture.assert_none_is_paid_again(&fixture.ids[2..]).await;
             network.limit_admissions(None);
@@ -219,7 +221,7 @@ fn the_migration_survives_a_crash_after_each_marker() {
     };
     let completions: Vec<_> = std::thread::scope(|scope| {
         let cases =
-            Vec::from_iter((0..8).map(|marker_count| scope.spawn(move || run_case(marker_count))));
+            Vec::from_iter((0..16).map(|case| scope.spawn(move || run_case(case % 8, case >= 8))));
         cases.into_iter().map(|case| case.join().unwrap()).collect()
     });
     assert!(
