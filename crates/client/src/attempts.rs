@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
+use crate::connection::apply_timeout;
 use crate::error::RequestError;
-use crate::failover::timing::{MAX_RETRY_AFTER, RETRY_BACKOFF, get_read_timeout};
+use crate::failover::timing::{MAX_RETRY_AFTER, REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
 use crate::failover::{EndpointIndex, Failure};
 use crate::pool::Pool;
 
@@ -14,6 +17,10 @@ use crate::pool::Pool;
 /// list it also grows after this many timeouts.
 const MAX_TIMEOUTS_PER_STEP: u32 = 6;
 pub(crate) const MAX_DOUBLINGS_PER_STEP: u32 = 2;
+
+/// How many validators [`Pool::read_from_several`] asks, and how many answers end its wait.
+const ASKED_COUNT: usize = 5;
+const ANSWER_COUNT: usize = 3;
 
 /// A round tries every endpoint once.
 pub(crate) struct Attempts {
@@ -105,6 +112,91 @@ impl Attempts {
             let timeout_count = std::mem::take(&mut self.timeout_count);
             self.doubling_count += timeout_count.min(MAX_DOUBLINGS_PER_STEP);
             pool.raise_timeouts(self.doubling_count);
+        }
+    }
+}
+
+impl Pool {
+    /// Runs `read` on several validators at once, and returns the first answers: at least one.
+    pub async fn read_from_several<T, F>(
+        &self,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        self.read_concurrently(ASKED_COUNT, ANSWER_COUNT, read)
+            .await
+    }
+
+    /// Runs `read` on every validator at once, and returns all answers that arrive in time: at least one.
+    pub async fn read_from_all<T, F>(
+        &self,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        self.read_concurrently(usize::MAX, usize::MAX, read).await
+    }
+
+    /// Runs `read` on `asked_count` validators at once, and returns the first 1 to `answer_count` answers.
+    pub async fn read_concurrently<T, F>(
+        &self,
+        asked_count: usize,
+        answer_count: usize,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        let (read, mut attempts) = (&read, Attempts::start());
+        loop {
+            let first = attempts.select_endpoint(self);
+            let timeout = attempts.get_timeout(self, REQUEST_TIMEOUT);
+            let mut requests = FuturesUnordered::new();
+            for endpoint in std::iter::once(first)
+                .chain(self.list_alternatives(first))
+                .take(asked_count)
+            {
+                requests
+                    .push(async move { (endpoint, apply_timeout(timeout, read(endpoint)).await) });
+            }
+            let (mut answers, mut failures) = (Vec::new(), Vec::new());
+            while answers.len() < answer_count
+                && let Some((endpoint, result)) = requests.next().await
+            {
+                match result {
+                    Ok(answer) => answers.push(answer),
+                    Err(error) => failures.push((endpoint, error)),
+                }
+            }
+            if !answers.is_empty() {
+                return Ok(answers);
+            }
+            attempts.handle_failures(self, &failures).await?;
+        }
+    }
+
+    /// Runs `read` on one validator after another until it succeeds or `read_timeout` passes.
+    pub async fn read_with_failover<T, F>(
+        &self,
+        attempt_timeout: Duration,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<(EndpointIndex, T), Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        let mut attempts = Attempts::start();
+        loop {
+            let (endpoint, sent_at) = (attempts.select_endpoint(self), Instant::now());
+            match apply_timeout(attempts.get_timeout(self, attempt_timeout), read(endpoint)).await {
+                Ok(value) => {
+                    self.lower_timeouts(attempt_timeout, sent_at.elapsed());
+                    return Ok((endpoint, value));
+                }
+                Err(error) => attempts.handle_failures(self, &[(endpoint, error)]).await?,
+            }
         }
     }
 }

@@ -7,8 +7,6 @@ use std::time::Duration;
 use delmora_types::ValidatorIndex;
 use serde::Deserialize;
 
-use crate::failover::FailoverStrategy;
-
 /// The API address of one validator.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,12 +44,9 @@ pub struct ClientConfig {
     pub read_timeout: Duration,
     /// The bound on unresolved transfers, past which submissions end with [`Error::QueueFull`]. Default: 64 MB.
     pub max_pending_bytes: usize,
-    /// Submits without the search for earlier uses, so an id that the ledger has forgotten is paid again
-    /// under a new date. It saves up to three history lookups for each id. Set it for ids
-    /// that recur on purpose or never repeat (`journal/bugs/kb4-plain-submission-pays-a-new-date.md`).
-    pub reuses_ids: bool,
-    /// Has no effect.
-    pub failover_strategy: FailoverStrategy,
+    /// The most transfers of one member's statement before protocol version 4 that are read into memory, at
+    /// about 100 bytes each. Beyond it, that member needs dated ids until it has migrated. Default: 2,000,000.
+    pub max_history_transfer_count: u64,
 }
 
 impl ClientConfig {
@@ -64,8 +59,7 @@ impl ClientConfig {
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(30),
             max_pending_bytes: 64_000_000,
-            reuses_ids: false,
-            failover_strategy: FailoverStrategy::default(),
+            max_history_transfer_count: 2_000_000,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use delmora_types::MemberId;
 use http::StatusCode;
 
 use crate::failover::Failure;
@@ -37,6 +38,26 @@ pub enum Error {
         /// The client's own failed check.
         reason: String,
     },
+    /// The validators state that the member has used its quota of permanent ids. The id is unused, and
+    /// the payment is open.
+    #[error(
+        "refused for now: member {member} has used its quota of permanent ids; raise the quota and retry under the same id, and use dated ids (UUIDv7) for new payments"
+    )]
+    OverQuota {
+        /// The debtor.
+        member: MemberId,
+    },
+    /// The member's permanent ids are refused until its migration is complete. The payment is open.
+    #[error("refused for now: member {member} has not migrated to protocol version 4: {reason}")]
+    Unmigrated {
+        /// The debtor.
+        member: MemberId,
+        /// Why the client did not complete the migration, and the remedy.
+        reason: String,
+    },
+    /// The network's protocol version does not support the operation. Nothing was sent.
+    #[error("not sent: {0}")]
+    Unsupported(String),
     /// A change, suspension or new address was not accepted, or is not in force.
     #[error("{0}")]
     RecordRefused(String),

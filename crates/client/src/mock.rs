@@ -1,9 +1,11 @@
 //! An in-process network for tests: one chain with real certificates, served by validators that can
-//! lie or stay silent. It runs no consensus.
+//! lie or stay silent. It runs the ledger's execution, and no consensus.
 
 mod chain;
+mod results;
 mod server;
 mod statement;
+mod validator;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -11,13 +13,16 @@ use std::sync::atomic::Ordering;
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
-use delmora_types::{CertifiedBlock, FinalizedBlock, Parameters, Slot, Transfer, ValidatorIndex};
+use delmora_types::governance::{Change, GovernanceRecord, Operation};
+use delmora_types::{
+    CertifiedBlock, FinalizedBlock, MemberId, Parameters, Slot, Transfer, ValidatorIndex,
+};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use self::chain::Chain;
-pub use self::server::Behavior;
-use self::server::{POLL_INTERVAL, Validator};
+pub use self::validator::Behavior;
+use self::validator::{POLL_INTERVAL, Validator};
 use crate::Endpoint;
 
 const REGIONS: [&str; 4] = ["us-east", "us-west", "eu-west", "ap-northeast"];
@@ -60,6 +65,29 @@ impl MockNetwork {
         parameters: Parameters,
         lag_ms: u64,
     ) -> Self {
+        let version = match parameters.deduplication_window_ms {
+            Some(_) => 4,
+            None => 1,
+        };
+        Self::start_with_version(validator_count, version, parameters, lag_ms).await
+    }
+
+    /// Like [`Self::start_in_past`], with protocol version 3 and a deduplication window of `window_ms`.
+    pub async fn start_version_3(validator_count: usize, window_ms: u64, lag_ms: u64) -> Self {
+        let parameters = Parameters {
+            deduplication_window_ms: Some(window_ms),
+            ..Parameters::new(get_unix_time_ms() - lag_ms)
+        };
+        Self::start_with_version(validator_count, 3, parameters, lag_ms).await
+    }
+
+    /// Like [`Self::start_with_parameters`], with a genesis of protocol `version`.
+    pub async fn start_with_version(
+        validator_count: usize,
+        version: u32,
+        parameters: Parameters,
+        lag_ms: u64,
+    ) -> Self {
         let parameters = Parameters {
             slot_interval_ms: 50,
             window: 8,
@@ -75,7 +103,9 @@ impl MockNetwork {
             .collect();
         // Networks that start in one millisecond need different ids, which name the clients' stored records.
         let seed = RandomState::new().hash_one(());
-        let keys = deal_network(seed, parameters, &locations, 3).expect("the parameters are valid");
+        let keys = deal_network(seed, parameters, &locations, 3)
+            .and_then(|keys| keys.with_protocol_version(version))
+            .expect("the parameters are valid");
         let chain = Arc::new(Chain::new(keys.clone()));
         chain.lag_ms.store(lag_ms, Ordering::Relaxed);
         let mut tasks = JoinSet::new();
@@ -113,10 +143,100 @@ impl MockNetwork {
 
     /// Stamps later blocks `lag_ms` ago, and waits until the slots' start times have followed.
     pub async fn set_lag_ms(&self, lag_ms: u64) {
-        self.chain.lag_ms.store(lag_ms, Ordering::Relaxed);
+        self.step_clock(lag_ms);
         let window = self.keys.genesis.get_parameters().window;
         self.wait_for_block(self.get_finalized_slot() + (window + 2))
             .await;
+    }
+
+    /// Like [`Self::set_lag_ms`], without the wait. `lag_ms` must not grow.
+    pub fn step_clock(&self, lag_ms: u64) {
+        self.chain.lag_ms.store(lag_ms, Ordering::Relaxed);
+    }
+
+    /// Executes a change with `operations`, and returns once its block is decided.
+    pub async fn execute_change(&self, operations: Vec<Operation>) {
+        let (configuration, genesis) = (self.chain.get_configuration(), &self.keys.genesis);
+        {
+            let state = &mut *self.chain.state.lock();
+            let expires_at_ms =
+                get_unix_time_ms() - self.chain.lag_ms.load(Ordering::Relaxed) + 600_000;
+            state.change_count += 1;
+            let change = Change::new(
+                &configuration,
+                state.change_count,
+                operations,
+                expires_at_ms,
+            );
+            let message = change.build_approval_message(&genesis.get_network_id());
+            let approvals = self.keys.sign_message(&message, genesis.get_quorum());
+            let record = GovernanceRecord::Change { change, approvals };
+            state
+                .ledger
+                .state
+                .check_record(&record)
+                .expect("the change is valid");
+            state.pending_records.push(record.to_batch());
+        }
+        self.wait_for_block(self.get_finalized_slot().next()).await;
+    }
+
+    /// Switches a network of protocol version 3, and returns once a slot of version 4 is decided.
+    pub async fn switch_to_version_4(&self) {
+        let operation = Operation::SetProtocolVersion {
+            protocol_version: 4,
+            deduplication_window_ms: None,
+        };
+        self.execute_change(vec![operation]).await;
+        while self.chain.get_configuration().get_protocol_version() < 4 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.wait_for_block(self.get_finalized_slot().next()).await;
+    }
+
+    /// Sets the quota of permanent ids of `member`.
+    pub async fn set_id_quota(&self, member: MemberId, quota: u64) {
+        let operation = Operation::SetIdLimits {
+            id: Some(member),
+            quota: Some(quota),
+            import_allowance: None,
+        };
+        self.execute_change(vec![operation]).await;
+    }
+
+    /// Sets how many ids `member` may import.
+    pub async fn set_import_allowance(&self, member: MemberId, allowance: u64) {
+        let operation = Operation::SetIdLimits {
+            id: Some(member),
+            quota: None,
+            import_allowance: Some(allowance),
+        };
+        self.execute_change(vec![operation]).await;
+    }
+
+    /// Lets only the next `transfer_count` submitted transfers reach a block. The others stay pending.
+    pub fn limit_admissions(&self, transfer_count: Option<usize>) {
+        self.chain.state.lock().admission_limit = transfer_count;
+    }
+
+    /// Returns every body that has used an id, with the timestamp of its block, in any order.
+    pub fn list_id_uses(&self) -> Vec<(Transfer, u64)> {
+        let state = self.chain.state.lock();
+        let uses =
+            (state.results.iter()).filter_map(|((_, is_used), results)| is_used.then_some(results));
+        (uses.flatten())
+            .filter_map(|result| {
+                Some((
+                    result.transfer.clone()?,
+                    result.receipt.as_ref()?.header.timestamp_ms,
+                ))
+            })
+            .collect()
+    }
+
+    /// Like [`Self::finalize_transfers`], without the wait.
+    pub fn add_transfers(&self, transfers: &[Transfer]) {
+        self.chain.add_transfers(transfers);
     }
 
     /// Appends consecutive blocks that are stamped `lags_ms` ago, and returns their slots.

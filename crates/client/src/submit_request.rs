@@ -6,19 +6,20 @@ use http::StatusCode;
 
 use crate::configuration::may_be_from_ended_set;
 use crate::connection::parse_retry_after;
-use crate::current_set::remove_unconfirmed_absences;
 use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
-use crate::failover::{Answer, EndpointIndex, Response};
+use crate::failover::{EndpointIndex, Response, TransferResponse};
+use crate::id_state::IdState;
 use crate::pool::Pool;
 use crate::results::decode_results;
-use crate::{Finality, Resolution};
 
 /// What one validator's result shows about one transfer.
 #[derive(Clone)]
 pub(crate) enum VerifiedResult {
-    Resolved(Resolution),
+    Resolved(IdState),
     Declined {
+        /// Unproved.
+        status: TransferStatus,
         reason: String,
     },
     /// Status 403: the client's certificate may not submit it.
@@ -29,11 +30,11 @@ pub(crate) enum VerifiedResult {
     Overloaded,
 }
 
-impl From<&VerifiedResult> for Answer {
+impl From<&VerifiedResult> for TransferResponse {
     fn from(result: &VerifiedResult) -> Self {
         match result {
-            VerifiedResult::Resolved(Resolution::Finalized(finality)) => {
-                Self::Finalized(finality.slot)
+            VerifiedResult::Resolved(IdState::Used(id_use)) => {
+                Self::Finalized(id_use.finality.slot)
             }
             VerifiedResult::Resolved(_) => Self::Refused,
             VerifiedResult::Declined { .. } | VerifiedResult::Forbidden { .. } => Self::Declined,
@@ -89,8 +90,8 @@ pub(crate) async fn send_transfers(
         }
         Err(error) => return Err(error),
     };
-    let answers: Vec<_> = results.iter().map(Answer::from).collect();
-    if answers.contains(&Answer::Overloaded) {
+    let answers: Vec<_> = results.iter().map(TransferResponse::from).collect();
+    if answers.contains(&TransferResponse::Overloaded) {
         pool.record_failure(endpoint, &RequestError::from_transport("overloaded"));
     }
     Ok((
@@ -121,7 +122,6 @@ async fn verify_results(
     if results.iter().any(may_be_from_ended_set) {
         pool.synchronize_configuration().await;
     }
-    remove_unconfirmed_absences(pool, endpoint, results, TransferStatus::Overloaded).await;
     let verdicts = pool.verify_response(endpoint, || verify(results)).await?;
     let is_declined = |(verdict, result): (&Option<Verdict>, &TransferResult)| {
         verdict.is_none()
@@ -138,48 +138,32 @@ async fn verify_results(
     verify(results).map_err(RequestError::from_invalid)
 }
 
-/// Derives the answer from the proved `verdict`. The status counts only without one.
+/// Derives the answer from the proofs of `result`. Its status counts only without one.
 fn convert_result(
     pool: &Pool,
     endpoint: EndpointIndex,
     transfer: &Transfer,
-    result: TransferResult,
+    mut result: TransferResult,
     verdict: Option<Verdict>,
 ) -> VerifiedResult {
-    let resolution = match (verdict, result.receipt, result.status) {
-        (Some(Verdict::Finalized | Verdict::Duplicate | Verdict::Conflict), Some(receipt), _) => {
-            let is_other_body =
-                |applied: &Transfer| applied.as_ref().get_body() != transfer.as_ref().get_body();
-            let finality = Finality {
-                applied_transfer: result.transfer.filter(is_other_body),
-                ..Finality::new(pool.connections[endpoint].validator, receipt)
-            };
-            match verdict {
-                Some(Verdict::Finalized) => Resolution::Finalized(finality),
-                Some(Verdict::Conflict) => Resolution::Conflict(finality),
-                _ => Resolution::Duplicate(finality),
+    let validator = pool.connections[endpoint].validator;
+    let state = IdState::take_proof(
+        &mut result,
+        verdict,
+        Some(transfer),
+        validator,
+        &pool.verifier,
+    );
+    match (state, result.status) {
+        (Some(state), _) => VerifiedResult::Resolved(state),
+        (None, TransferStatus::Pending) => VerifiedResult::Pending,
+        (None, TransferStatus::Overloaded) => VerifiedResult::Overloaded,
+        (None, status) => {
+            let detail = (result.reason).map_or_else(String::new, |reason| format!(": {reason:?}"));
+            VerifiedResult::Declined {
+                status,
+                reason: format!("unproved status {status:?}{detail}"),
             }
         }
-        (Some(Verdict::Skipped), Some(receipt), _) => {
-            let slot = receipt.header.slot;
-            return VerifiedResult::Declined {
-                reason: format!(
-                    "a block skipped it as a repeat, and its id took effect under another deadline in slot {slot}"
-                ),
-            };
-        }
-        (Some(Verdict::Expired), ..) => Resolution::Expired,
-        (.., TransferStatus::Pending) => return VerifiedResult::Pending,
-        (.., TransferStatus::Overloaded) => return VerifiedResult::Overloaded,
-        (.., status) => {
-            let detail = result
-                .reason
-                .map(|reason| format!(": {reason:?}"))
-                .unwrap_or_default();
-            return VerifiedResult::Declined {
-                reason: format!("unproved status {status:?}{detail}"),
-            };
-        }
-    };
-    VerifiedResult::Resolved(resolution)
+    }
 }

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{SecretKey, Transfer};
+use delmora_types::{IdKind, SecretKey, Transfer};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
@@ -16,53 +16,95 @@ use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::failover::{
     AbandonReason, Action, Counters, EndpointIndex, Failover, FailoverConfig, Request, RequestId,
-    Response, TransferId,
+    Response, TransferId, TransferResponse,
 };
+use crate::id_state::IdState;
 use crate::pool::Pool;
 use crate::signing::sign_in_place;
 use crate::slots::request_proof;
 use crate::submit_request::{VerifiedResult, send_transfers};
-use crate::{ClientConfig, Error, Resolution};
+use crate::{ClientConfig, Error};
+use delmora_types::api::TransferStatus;
 
-/// It also gets the transfer, unless that was never signed.
-pub(crate) type Callback = Box<dyn FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send>;
+/// It runs on the submitter's task.
+pub(crate) type Callback = Box<dyn FnOnce(Attempt, Result<IdState, Error>) + Send>;
 
-/// One unresolved transfer.
-pub(crate) struct Entry {
+/// One body on its way to the validators.
+pub(crate) struct Attempt {
     pub transfer: Transfer,
-    /// Present until `transfer` is signed.
+    /// The debtor's key, unless the caller has signed `transfer`.
     pub secret_key: Option<SecretKey>,
-    pub callback: Callback,
+    pub is_signed: bool,
+    pub is_sent: bool,
+    /// The start of `submit_timeout`.
     pub submitted_at: Instant,
-    /// The transfer's share of `max_pending_bytes`.
-    pub permit: OwnedSemaphorePermit,
+    /// How often the member's migration was checked for this attempt. Until it has been, one validator's
+    /// `unmigrated` ends the attempt; afterwards that is a refusal like any other.
+    pub migration_check_count: u8,
 }
 
-impl Entry {
-    pub fn send_to(self, channel: &mpsc::UnboundedSender<Self>) {
-        if let Err(mpsc::error::SendError(entry)) = channel.send(self) {
-            (entry.callback)(None, Err(Error::Closed));
+impl Attempt {
+    /// `transfer` is signed when it is first sent if there is a `secret_key`, and is signed already otherwise.
+    pub fn new(transfer: Transfer, secret_key: Option<SecretKey>) -> Self {
+        Self {
+            transfer,
+            is_signed: secret_key.is_none(),
+            is_sent: false,
+            secret_key,
+            submitted_at: Instant::now(),
+            migration_check_count: 0,
+        }
+    }
+}
+
+struct Entry {
+    attempt: Attempt,
+    callback: Callback,
+}
+
+/// The handle of the submitter's task, which ends when every handle is dropped and every attempt has ended.
+#[derive(Clone)]
+pub(crate) struct AttemptQueue {
+    /// The callers bound it in bytes.
+    sender: mpsc::UnboundedSender<Entry>,
+    shared: Arc<SharedState>,
+}
+
+impl AttemptQueue {
+    pub fn start_task(pool: Arc<Pool>, config: &ClientConfig) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let shared = Arc::new(SharedState::default());
+        tokio::spawn(Submitter::new(pool, shared.clone(), config).run_until_closed(receiver));
+        Self { sender, shared }
+    }
+
+    pub fn submit_attempt(&self, attempt: Attempt, callback: Callback) {
+        let byte_size = attempt.transfer.as_ref().get_charged_size();
+        match self.sender.send(Entry { attempt, callback }) {
+            Ok(()) => self.shared.add_unsent_bytes(byte_size),
+            Err(mpsc::error::SendError(entry)) => {
+                (entry.callback)(entry.attempt, Err(Error::Closed))
+            }
         }
     }
 
-    pub fn report_result(self, result: Result<Resolution, Error>) {
-        drop(self.permit);
-        (self.callback)(self.secret_key.is_none().then_some(self.transfer), result);
+    /// Returns the active endpoint and the counters, as of the last poll.
+    pub fn get_statistics(&self) -> (EndpointIndex, Counters) {
+        *self.shared.statistics.lock()
     }
 }
 
-/// What the task shares with the client's handles.
+/// What the task shares with its handles.
 #[derive(Default)]
-pub(crate) struct SharedState {
-    /// The active endpoint and the counters, as of the last poll.
-    pub statistics: Mutex<(EndpointIndex, Counters)>,
+struct SharedState {
+    statistics: Mutex<(EndpointIndex, Counters)>,
     /// The bytes that wait for a request, so that the task is woken once by a full request instead of by every transfer.
     unsent_bytes: AtomicUsize,
     became_full: Notify,
 }
 
 impl SharedState {
-    pub fn add_unsent_bytes(&self, byte_count: usize) {
+    fn add_unsent_bytes(&self, byte_count: usize) {
         let previous_count = self.unsent_bytes.fetch_add(byte_count, Relaxed);
         if (previous_count + 1..=previous_count + byte_count)
             .contains(&Failover::FULL_REQUEST_BYTES)
@@ -81,9 +123,11 @@ struct Declines {
     /// The endpoints that answered with status 403, and the reason of the last.
     forbidding_endpoints: HashSet<EndpointIndex>,
     forbidden_reason: String,
+    is_over_quota: bool,
+    is_unmigrated: bool,
 }
 
-pub(crate) struct Submitter {
+struct Submitter {
     pool: Arc<Pool>,
     shared: Arc<SharedState>,
     failover: Failover,
@@ -97,7 +141,7 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
-    pub fn new(pool: Arc<Pool>, shared: Arc<SharedState>, config: &ClientConfig) -> Self {
+    fn new(pool: Arc<Pool>, shared: Arc<SharedState>, config: &ClientConfig) -> Self {
         let failover = Failover::new(FailoverConfig {
             regions: pool.list_regions(),
             max_block_bytes: pool.verifier.get_genesis().get_parameters().max_block_bytes,
@@ -122,8 +166,7 @@ impl Submitter {
         }
     }
 
-    /// Runs until every `Client` handle is dropped and every transfer is resolved.
-    pub async fn run_until_closed(mut self, mut submissions: mpsc::UnboundedReceiver<Entry>) {
+    async fn run_until_closed(mut self, mut submissions: mpsc::UnboundedReceiver<Entry>) {
         let mut is_open = true;
         while is_open || !self.entries.is_empty() {
             let timeout = self
@@ -166,23 +209,25 @@ impl Submitter {
     }
 
     fn add_entry(&mut self, entry: Entry) {
-        let deadline = match entry.transfer.as_ref().get_expires_at_ms() {
+        let deadline = match entry.attempt.transfer.as_ref().get_expires_at_ms() {
             0 => Duration::MAX,
             expires_at_ms => {
                 let remaining_ms = expires_at_ms.saturating_sub(get_unix_time_ms());
                 self.origin.elapsed() + Duration::from_millis(remaining_ms)
             }
         };
-        let (submitted_at, byte_size) =
-            (entry.submitted_at - self.origin, entry.permit.num_permits());
+        let (submitted_at, byte_size) = (
+            entry.attempt.submitted_at - self.origin,
+            entry.attempt.transfer.as_ref().get_charged_size(),
+        );
         let id = (self.failover).add_expiring_transfer(submitted_at, deadline, byte_size);
         self.entries.insert(id, entry);
     }
 
-    fn finish_entry(&mut self, id: TransferId, result: Result<Resolution, Error>) {
+    fn finish_entry(&mut self, id: TransferId, result: Result<IdState, Error>) {
         let entry = self.entries.remove(&id).expect("each transfer ends once");
         self.declines.remove(&id);
-        entry.report_result(result);
+        (entry.callback)(entry.attempt, result);
     }
 
     fn perform_action(&mut self, action: Action) {
@@ -203,55 +248,66 @@ impl Submitter {
             }
             Action::Disconnect(endpoint) => self.pool.connections[endpoint].close(),
             Action::Abandon(id, reason) => {
-                let error = match reason {
-                    AbandonReason::Timeout => Error::Timeout {
+                let result = match reason {
+                    AbandonReason::Timeout => Err(Error::Timeout {
                         timeout: self.submit_timeout,
-                        last_failure: self
-                            .pool
-                            .describe_last_failure(self.entries[&id].submitted_at),
-                    },
+                        last_failure: (self.pool)
+                            .describe_last_failure(self.entries[&id].attempt.submitted_at),
+                    }),
                     AbandonReason::Declined => self.explain_declines(id),
-                    AbandonReason::Unauthorized => Error::Unauthorized {
+                    AbandonReason::Unauthorized => Err(Error::Unauthorized {
                         last_failure: self.pool.describe_last_failure(self.origin),
-                    },
+                    }),
                 };
-                self.finish_entry(id, Err(error));
+                self.finish_entry(id, result);
             }
         }
     }
 
-    fn explain_declines(&mut self, id: TransferId) -> Error {
+    fn explain_declines(&mut self, id: TransferId) -> Result<IdState, Error> {
         let declines = self.declines.remove(&id).unwrap_or_default();
-        match (self.pool.verifier).find_rejection_reason(&self.entries[&id].transfer) {
-            Some(reason) => Error::Rejected { reason },
-            None if declines.forbidding_endpoints.len() >= self.pool.count_required_refusals() => {
-                Error::Unauthorized {
-                    last_failure: declines.forbidden_reason,
+        let transfer = &self.entries[&id].attempt.transfer;
+        Err(
+            match self.pool.verifier.find_rejection_reason(transfer, true) {
+                Some(reason) => Error::Rejected { reason },
+                None if declines.forbidding_endpoints.len()
+                    >= self.pool.count_required_refusals() =>
+                {
+                    Error::Unauthorized {
+                        last_failure: declines.forbidden_reason,
+                    }
                 }
-            }
-            None => Error::Indeterminate {
-                reason: declines.first_reason,
+                None if declines.is_over_quota => Error::OverQuota {
+                    member: transfer.as_ref().get_debtor_member(),
+                },
+                None if declines.is_unmigrated => return Ok(IdState::Unmigrated),
+                None => Error::Indeterminate {
+                    reason: declines.first_reason,
+                },
             },
-        }
+        )
     }
 
     /// Returns the transfers of a request, after signing those that are sent for the first time.
     fn collect_transfers(&mut self, ids: &[TransferId]) -> Vec<Transfer> {
-        let take_unsigned = |id| {
-            let entry = self.entries.get_mut(id)?;
-            Some((id, entry.secret_key.take()?, entry.transfer.clone()))
-        };
-        let mut unsigned: Vec<_> = ids.iter().filter_map(take_unsigned).collect();
-        let items = (unsigned.iter_mut()).map(|(_, secret_key, transfer)| (&*secret_key, transfer));
-        sign_in_place(items.collect(), &self.pool.verifier.get_configuration());
-        for (id, _, transfer) in unsigned {
-            self.entries
-                .entry(*id)
-                .and_modify(|entry| entry.transfer = transfer);
+        let get_attempt = |id| &self.entries[id].attempt;
+        let mut transfers = Vec::from_iter(ids.iter().map(|id| get_attempt(id).transfer.clone()));
+        let unsigned = (ids.iter().map(get_attempt).zip(&mut transfers))
+            .filter(|(attempt, _)| !attempt.is_signed)
+            .filter_map(|(attempt, transfer)| Some((attempt.secret_key.as_ref()?, transfer)));
+        sign_in_place(unsigned.collect(), &self.pool.verifier.get_configuration());
+        for (id, transfer) in ids.iter().zip(&transfers) {
+            let attempt = &mut self
+                .entries
+                .get_mut(id)
+                .expect("only open transfers are sent")
+                .attempt;
+            if !attempt.is_signed {
+                attempt.transfer = transfer.clone();
+            }
+            (attempt.is_signed, attempt.is_sent) = (true, true);
         }
-        ids.iter()
-            .map(|id| self.entries[id].transfer.clone())
-            .collect()
+        transfers
     }
 
     fn send_request(&mut self, id: RequestId, endpoint: EndpointIndex, request: Request) {
@@ -280,30 +336,20 @@ impl Submitter {
         let Some((endpoint, request, _)) = self.requests.remove(&id) else {
             return;
         };
-        let (response, mut results) = match result {
+        let (mut response, mut results) = match result {
             Ok((response, results)) => (Ok(response), results),
             Err(error) => {
                 self.pool.record_failure(endpoint, &error);
                 (Err(error.classify_failure()), Vec::new())
             }
         };
-        if let Request::Submit(ids) = request {
-            for (id, result) in ids.into_iter().zip(&results) {
-                if let VerifiedResult::Declined { reason } | VerifiedResult::Forbidden { reason } =
-                    result
-                    && self.entries.contains_key(&id)
-                {
-                    let reason = self.pool.describe_failure(endpoint, reason);
-                    let declines = self.declines.entry(id).or_insert_with(|| Declines {
-                        first_reason: reason.clone(),
-                        ..Declines::default()
-                    });
-                    if matches!(result, VerifiedResult::Forbidden { .. }) {
-                        declines.forbidding_endpoints.insert(endpoint);
-                        declines.forbidden_reason = reason;
-                    }
-                    (self.failover)
-                        .set_max_faults(self.pool.verifier.get_configuration().get_max_faults());
+        if let (Request::Submit(ids), Ok(Response::Submit { answers, .. })) =
+            (request, &mut response)
+        {
+            for ((id, result), answer) in ids.into_iter().zip(&mut results).zip(answers) {
+                if *answer == TransferResponse::Declined {
+                    self.record_decline(id, endpoint, result);
+                    *answer = TransferResponse::from(&*result);
                 }
             }
         }
@@ -311,11 +357,46 @@ impl Submitter {
             .failover
             .handle_response(self.origin.elapsed(), id, response)
         {
-            if let VerifiedResult::Resolved(resolution) =
+            if let VerifiedResult::Resolved(state) =
                 std::mem::replace(&mut results[index], VerifiedResult::Pending)
             {
-                self.finish_entry(id, Ok(resolution));
+                self.finish_entry(id, Ok(state));
             }
         }
+    }
+
+    /// Records the refusal in `result`, or resolves `result` if the caller must check the member's migration.
+    fn record_decline(
+        &mut self,
+        id: TransferId,
+        endpoint: EndpointIndex,
+        result: &mut VerifiedResult,
+    ) {
+        let (status, reason) = match &*result {
+            VerifiedResult::Declined { status, reason } => (Some(*status), reason),
+            VerifiedResult::Forbidden { reason } => (None, reason),
+            _ => return,
+        };
+        let Some(entry) = self.entries.get(&id) else {
+            return;
+        };
+        let is_unmigrated = status == Some(TransferStatus::Unmigrated)
+            && entry.attempt.transfer.as_ref().get_key().get_kind() == IdKind::Permanent;
+        if is_unmigrated && entry.attempt.migration_check_count == 0 {
+            *result = VerifiedResult::Resolved(IdState::Unmigrated);
+            return;
+        }
+        let reason = self.pool.describe_failure(endpoint, reason);
+        let declines = self.declines.entry(id).or_insert_with(|| Declines {
+            first_reason: reason.clone(),
+            ..Declines::default()
+        });
+        declines.is_unmigrated |= is_unmigrated;
+        declines.is_over_quota |= status == Some(TransferStatus::OverQuota);
+        if status.is_none() {
+            declines.forbidding_endpoints.insert(endpoint);
+            declines.forbidden_reason = reason;
+        }
+        (self.failover).set_max_faults(self.pool.verifier.get_configuration().get_max_faults());
     }
 }

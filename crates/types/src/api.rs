@@ -25,7 +25,9 @@ pub use statement_verifier::{StatementPart, StatementVerifier};
 pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
 pub use stream::{BlockStreamItem, decode_frame, encode_frame};
 pub use usage::{IdentityUsage, MemberUsage};
-pub use verdict::{EvidenceVerifier, Verdict};
+pub use verdict::{
+    EvidenceVerifier, IdUse, Verdict, compute_dated_deadline_ms, compute_implied_date_ms,
+};
 
 /// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response other than results.
 pub const BINARY_CONTENT_TYPE: &str = "application/vnd.delmora.v1";

@@ -150,7 +150,7 @@ fn absence_certificate_proves_only_its_claim() {
     );
     assert_eq!(
         verify_result(&result, &transfers[2]),
-        Ok(Some(Verdict::Expired))
+        Ok(Some(Verdict::Expired { is_final: false }))
     );
     for other in [&transfers[1], &sign_payment(3, 1, START_MS + 1)] {
         assert_error_contains(verify_result(&result, other), "does not verify");

@@ -6,9 +6,8 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::Participant;
 use tokio::time::{Instant, sleep};
 
-use super::POLL_INTERVAL;
 use super::effect::{count_proved_changes, list_configurations};
-use super::proved_status::fetch_proved_status;
+use super::proved_status::{POLL_INTERVAL, fetch_proved_status};
 use crate::Error;
 use crate::failover::EndpointIndex;
 use crate::pool::Pool;
@@ -114,16 +113,18 @@ pub(super) async fn fetch_confirmed_status(
     let start_ms = get_unix_time_ms();
     let (slot, mut statuses) = fetch_tip_statuses(pool).await?;
     let max_faults = pool.verifier.get_configuration().get_max_faults();
-    if let Some(status) = find_agreed_status(&statuses, pool.connections.len().min(max_faults + 1))
-    {
+    // Fewer than `f + 1` equal statuses may all be false, so they need a proof (T2).
+    if let Some(status) = find_agreed_status(&statuses, max_faults + 1) {
         return Ok(Ok(status));
     }
     // An honest validator can finalize `slot`, or a change, slightly later than a faulty one.
-    sleep(POLL_INTERVAL).await;
-    let repeated = fetch_plausible_statuses(pool, slot).await?;
-    statuses.retain(|(endpoint, _)| repeated.iter().all(|(other, _)| other != endpoint));
-    statuses.extend(repeated);
-    let confirmed = match find_agreed_status(&statuses, statuses.len().min(max_faults + 1)) {
+    if pool.connections.len() > max_faults {
+        sleep(POLL_INTERVAL).await;
+        let repeated = fetch_plausible_statuses(pool, slot).await?;
+        statuses.retain(|(endpoint, _)| repeated.iter().all(|(other, _)| other != endpoint));
+        statuses.extend(repeated);
+    }
+    let confirmed = match find_agreed_status(&statuses, max_faults + 1) {
         None => fetch_proved_status(pool, start_ms).await,
         agreed => agreed,
     };

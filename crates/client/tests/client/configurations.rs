@@ -23,7 +23,7 @@ async fn every_endpoint_is_asked_for_configurations_before_the_first_absence() {
     let client = start_client(&network);
     assert_eq!(
         client.submit_transfer(sign_expired()).await,
-        Ok(Resolution::Expired)
+        Ok(Resolution::Expired { is_final: false })
     );
     assert!(!list_request_counts(&network).contains(&0));
 

@@ -1,4 +1,3 @@
-use delmora_client::mock::Behavior;
 use delmora_client::{ChainVerifier, Lookup};
 use delmora_types::Slot;
 use delmora_types::api::TransferStatus;
@@ -216,7 +215,10 @@ async fn a_lookup_proves_an_expiry_only_with_the_deadline_and_enough_signatures(
         ),
     );
     let client = start_client_with(&network, |config| config.endpoints.truncate(1));
-    assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Expired));
+    assert_eq!(
+        client.look_up_transfer(&expired).await,
+        Ok(Lookup::Expired { is_final: false })
+    );
     assert_eq!(
         client.look_up_transfer(expired.as_ref().get_key()).await,
         Ok(Lookup::Unknown)

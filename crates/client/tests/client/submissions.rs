@@ -1,7 +1,5 @@
-use delmora_client::mock::Behavior;
 use delmora_client::{Endpoint, Lookup, TlsConfig, sign_transfer};
 use delmora_types::api::TransferStatus;
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Signature, ValidatorIndex};
 use futures_util::future::join_all;
 
@@ -86,7 +84,7 @@ async fn one_validator_proves_every_refusal() {
     );
     assert_eq!(
         client.submit_transfer(expired).await,
-        Ok(Resolution::Expired)
+        Ok(Resolution::Expired { is_final: false })
     );
 
     let result = client

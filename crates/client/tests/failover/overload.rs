@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use delmora_client::failover::{Answer, Failure, HOME};
+use delmora_client::failover::{Failure, HOME, TransferResponse};
 
 use crate::network::{Behavior, Network};
 
 /// Returns the gaps between the requests of one transfer that its only validator refuses.
 fn list_retry_delays_ms(retry_after: Option<Duration>) -> Vec<u64> {
     let mut network = Network::start("a", 0);
-    network.behaviors[HOME] = Behavior::Answering(Answer::Overloaded, None);
+    network.behaviors[HOME] = Behavior::Answering(TransferResponse::Overloaded, None);
     network.retry_after = retry_after;
     network.submit_transfer();
     network.run_for(11_000);
@@ -69,7 +69,7 @@ fn a_refusal_that_arrives_with_late_receipts_pauses_nothing_for_long() {
     let mut network = Network::start("a", 7);
     (network.agreement_ms, network.retry_after) = (2000, Some(Duration::from_secs(1)));
     let id = network.submit_transfer();
-    network.behaviors[HOME] = Behavior::Answering(Answer::Overloaded, Some(id));
+    network.behaviors[HOME] = Behavior::Answering(TransferResponse::Overloaded, Some(id));
     network.run_for(3500);
     assert_eq!(network.failover.get_counters().overloaded_transfer_count, 1);
     let gaps_ms = network
@@ -83,7 +83,7 @@ fn a_refusal_that_arrives_with_late_receipts_pauses_nothing_for_long() {
 fn a_transfer_that_alone_is_always_refused_goes_to_a_standby() {
     let mut network = Network::start("aab", 7);
     let id = network.submit_transfer();
-    network.behaviors[HOME] = Behavior::Answering(Answer::Overloaded, Some(id));
+    network.behaviors[HOME] = Behavior::Answering(TransferResponse::Overloaded, Some(id));
     network.run_for(3000);
     assert!(network.latencies_ms.contains_key(&id));
 }

@@ -1,0 +1,146 @@
+//! What one client knows about the switch to protocol version 4, and about each debtor.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use delmora_types::api::EvidenceVerifier;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{MemberId, Slot};
+use futures_util::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::history::History;
+use crate::pool::Pool;
+use crate::submitter::AttemptQueue;
+use crate::tip::find_tip;
+use crate::{ClientConfig, Error};
+
+/// The imports between two progress markers.
+const PROGRESS_INTERVAL: u64 = 50_000;
+
+/// How far a migration has read the member's statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MigrationProgress {
+    /// The imports through this slot are submitted.
+    pub slot: Slot,
+    /// The last slot before protocol version 4.
+    pub last_slot: Slot,
+}
+
+/// The state that the submissions and lookups of one client share. None of it is needed for safety.
+pub(crate) struct Identity {
+    pub pool: Arc<Pool>,
+    pub attempts: AttemptQueue,
+    /// [`PROGRESS_INTERVAL`], except in tests.
+    pub progress_interval: AtomicU64,
+    max_history_transfer_count: u64,
+    /// Whether a slot of protocol version 4 is provably decided. Its configuration is proved before that.
+    has_switched: AtomicBool,
+    members: Mutex<HashMap<MemberId, Arc<MemberState>>>,
+}
+
+#[derive(Default)]
+pub(super) struct MemberState {
+    /// Whether the ledger provably remembers all of the member's ids.
+    pub is_migrated: AtomicBool,
+    pub history: tokio::sync::Mutex<History>,
+    /// The migration that is running.
+    pub migration: Mutex<Option<Shared<BoxFuture<'static, Result<(), Error>>>>>,
+    pub migration_progress: watch::Sender<MigrationProgress>,
+}
+
+impl Identity {
+    pub fn new(pool: Arc<Pool>, config: &ClientConfig) -> Self {
+        Self {
+            attempts: AttemptQueue::start_task(pool.clone(), config),
+            max_history_transfer_count: config.max_history_transfer_count,
+            has_switched: AtomicBool::new(pool.verifier.get_switch_slot() == Some(Slot(1))),
+            progress_interval: AtomicU64::new(PROGRESS_INTERVAL),
+            members: Mutex::default(),
+            pool,
+        }
+    }
+
+    pub(super) fn get_member(&self, member: MemberId) -> Arc<MemberState> {
+        self.members.lock().entry(member).or_default().clone()
+    }
+
+    pub fn watch_migration(&self, member: MemberId) -> watch::Receiver<MigrationProgress> {
+        self.get_member(member).migration_progress.subscribe()
+    }
+
+    /// Returns whether every later block is known to have protocol version 4.
+    pub fn has_switched(&self) -> bool {
+        self.has_switched.load(Relaxed)
+    }
+
+    /// Returns whether the ledger is known to remember every id of `member`.
+    pub(super) fn is_known_migrated(&self, member: MemberId) -> bool {
+        self.pool.verifier.has_joined_after_switch(member)
+            || (self.members.lock().get(&member))
+                .is_some_and(|state| state.is_migrated.load(Relaxed))
+    }
+
+    /// Returns the last slot before protocol version 4, once a later one is provably decided. `None`
+    /// can be outdated by a minute, and all that is safe under version 3 stays so after the switch.
+    pub async fn find_last_legacy_slot(&self) -> Result<Option<Slot>, Error> {
+        if self.pool.verifier.get_switch_slot().is_none() {
+            self.pool.synchronize_configuration().await;
+        }
+        let Some(switch_slot) = self.pool.verifier.get_switch_slot() else {
+            return Ok(None);
+        };
+        if !self.has_switched() && self.find_tip_slot().await? < switch_slot {
+            return Ok(None);
+        }
+        self.has_switched.store(true, Relaxed);
+        Ok(Some(switch_slot.saturating_sub(1)))
+    }
+
+    /// Like [`Self::find_last_legacy_slot`], but asks the validators now, and fails before the switch.
+    pub async fn require_switch(&self, operation: &str) -> Result<Slot, Error> {
+        if self.pool.verifier.get_switch_slot().is_none() {
+            self.pool.fetch_configuration().await?;
+        }
+        self.find_last_legacy_slot().await?.ok_or_else(|| {
+            Error::Unsupported(format!(
+                "{operation} needs protocol version 4, which is not in force on this network yet"
+            ))
+        })
+    }
+
+    async fn find_tip_slot(&self) -> Result<Slot, Error> {
+        Ok(find_tip(&self.pool, get_unix_time_ms(), None).await?.slot)
+    }
+
+    /// Extends `history` through the last slot before the switch, or else through the tip.
+    pub(super) async fn update_history(
+        &self,
+        member: MemberId,
+        history: &mut History,
+    ) -> Result<(), Error> {
+        history.check_length(member, self.max_history_transfer_count)?;
+        let last_slot = match self.find_last_legacy_slot().await? {
+            Some(slot) => slot,
+            None => self.find_tip_slot().await?,
+        };
+        if self
+            .pool
+            .verifier
+            .get_configuration()
+            .find_member(member)
+            .is_none()
+        {
+            self.pool.fetch_configuration().await?;
+        }
+        (history.extend_through(
+            &self.pool,
+            member,
+            last_slot,
+            self.max_history_transfer_count,
+        ))
+        .await
+    }
+}
