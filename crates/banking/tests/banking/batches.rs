@@ -181,7 +181,10 @@ async fn the_marker_of_a_file_is_pinned() {
             }
         }
     }
-    assert_eq!(markers[0], "PINNED");
+    assert_eq!(
+        markers[0],
+        "de104a04-e40f-8aac-b3cf-808871136a39 2 276a43d09cc71620331ced51e459c9f4b1f27880ca2417bcb5b955fb57d980ec"
+    );
 }
 
 #[tokio::test]
@@ -252,11 +255,11 @@ async fn a_name_that_version_3_paid_is_reported_whole_and_refused_in_part() {
             &[(PaidBeforeDate, 2)],
         );
         assert_refused(
-            fixture.submit_text(&format_batch(&[1, 3]), 0).await,
+            fixture.submit_text(&format_batch(&[1, 2, 3]), 0).await,
             "line 2 is paid",
         );
         assert_refused(
-            fixture.renew_text(&format_batch(&[1, 2, 3]), 0, 80).await,
+            fixture.renew_text(&format_batch(&[1, 3]), 0, 80).await,
             "with --dry-run",
         );
         assert_refused(

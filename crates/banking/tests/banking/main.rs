@@ -40,14 +40,14 @@ fn get_batch_options(batch_id: &str) -> InputOptions {
     }
 }
 
-/// Parses a file whose first column is `id`, or else one with a batch id.
+/// Parses `text` and a final newline. It has a batch id unless its first column is `id`.
 fn parse_text(genesis: &Genesis, text: &str) -> TransferFile {
     let options = if text.trim_start_matches(['{', '"']).starts_with("id") {
         get_default_options()
     } else {
         get_batch_options("january")
     };
-    TransferFile::parse(text.as_bytes(), genesis, &options).unwrap()
+    TransferFile::parse(format!("{text}\n").as_bytes(), genesis, &options).unwrap()
 }
 
 fn open_saved_file(path: impl AsRef<std::path::Path>) -> SavedFile {
