@@ -3,18 +3,21 @@
 
 mod catch_up;
 mod certificate_without_block;
-mod clocks;
+pub mod clocks;
 mod deduplication_window;
 mod duplicates;
 mod halt;
 mod handoff;
 pub mod history_holders;
 pub mod index_repair;
+mod legacy_versions;
 mod links;
 mod long_delays;
 pub mod lost_quorum;
 mod memory;
+mod overrides;
 pub mod rejoin;
+mod resume;
 mod routing;
 pub mod state_sync;
 mod storage;
