@@ -1,5 +1,7 @@
 # The identity of a row
 
+Protocol version 4 replaced the records and searches below: see `identity-rules.md`, `batch-markers.md` and `file-rules.md`.
+
 ## Problem
 
 Ids derived from a row dropped payments with exit status 0: February's rent had the id of January's, and the reference `777` that of `000777`. Editing a row without an id paid it twice.

@@ -1,5 +1,7 @@
 # Repeating a payment safely
 
+Protocol version 4 replaced the records and searches below: see `identity-rules.md`, `batch-markers.md` and `file-rules.md`.
+
 The files of KB3, KB10 and KB40 in `bugs/` replace two of the choices below: which statuses clear an id, and how a use under another date is recognized.
 
 ## Problem

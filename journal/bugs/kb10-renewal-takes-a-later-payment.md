@@ -30,3 +30,9 @@ A signed field with the first date would distinguish them, but it changes the bo
 
 Tests: `a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row`, and the model test. The tester's script passes.
 Cost: 24 bytes for each renewed row, and a writable `state_directory` for renewals. Rows that an earlier release or another machine renewed are `paid_after_date` under their first date.
+
+## Protocol version 4
+
+**Removed with its premise.** An id is one payment, and `--reuse-ids` and the renewal record are gone, so a "separate payment with the same id" cannot be made.
+A receipt from before a row's first date gives `paid_before_date`. One from after it is that row's renewal, so a bank that never paid January's `RENT`, and paid February's under the same reference, sees January's as paid: a recurring reference must include its period.
+Test: `an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confirms_no_later_row`.

@@ -19,3 +19,8 @@ The same holds for every cut that leaves an ordinary file: in `amount_minor`, in
 `--control-sum` and `--expected-rows` detect the cuts of amounts and rows.
 
 **Cost.** A complete file of that shape needs a final newline or `--control-sum`.
+
+## Protocol version 4
+
+**Fixed** by [rule F3](../file-rules.md), which refuses the ambiguous file and replaces the evidence from other rows. That entry states the one remaining cut, inside a doubled quotation mark.
+`a_cut_in_the_amount_of_a_single_row_is_refused` passes, and `every_prefix_of_a_file_is_refused_or_means_a_subset_of_its_payments` checks generated files.

@@ -15,3 +15,7 @@
 **Cost.** A row that was paid with misdecoded text needs its UUID for a repeat.
 
 **Remains (KB290).** A conversion whose result is an ordinary reference, such as `Łódź-1` to `Lodz-1`: a new payment `Lodz-1` has the same bytes and must be paid. Also undetected are `?` for a lost character, the accepted pairs above, and a file that was saved as UTF-8 after a wrong decoding other than windows-1252. `a_reference_that_lost_its_diacritics_is_not_a_new_payment` is expected to fail.
+
+## Protocol version 4
+
+The guess is deleted. [Rule F1](../file-rules.md) refuses every reference that a conversion can change, and the batch marker covers rows without ids.

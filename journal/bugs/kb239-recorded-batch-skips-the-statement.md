@@ -29,3 +29,7 @@ While the network runs version 1, the rows are looked up again after the wait fo
 **Limit.** If the other machine edited every row, the recorded rows are still paid. Under version 1 a member can only look up ids, and the edits' ids derive from content that this machine lacks.
 So every answer equals that of a run without the other machine, in which the file must be sent. Refusing every repeat would leave the same double payment to a first run (KB6).
 `a_recorded_batch_is_not_sent_after_version_1_paid_an_edit_of_every_row` is expected to fail.
+
+## Protocol version 4
+
+**Gone with its code.** The commands pay nothing under version 1, and keep no batch record.

@@ -15,3 +15,7 @@
 **Cost.** A complete file of that shape, such as `INV-7` below ten ids with four digits, needs a final newline, also for `status`.
 
 **Remains (KB11).** A cut that leaves an ordinary file: at the end of a line, in the only row, in `amount_minor` or `remittance`, before an optional value, or below values without one format, such as `INV-100` below `INV-999` and `INV-1000`, or member `1` below `2`. `--expected-rows` with `currency` as the last column detects every cut.
+
+## Protocol version 4
+
+The evidence from other rows is deleted. [Rule F3](../file-rules.md) refuses every such cut.

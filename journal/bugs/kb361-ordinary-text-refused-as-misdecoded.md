@@ -11,3 +11,7 @@
 **Tests.** Both clients read the new cases in `misdecoding_cases.json`, and fail without the fix.
 
 **Cost.** A misdecoded reference passes if its only non-ASCII text is an isolated Syriac, Thaana or N'Ko character, or the Hebrew final pe or tsadi (KB290).
+
+## Protocol version 4
+
+The guess is deleted. [Rule F1](../file-rules.md) refuses every reference that a conversion can change, and the batch marker covers rows without ids.

@@ -28,3 +28,7 @@ Other rows reveal that exporter only if one has another number of fields, which 
 `an_unquoted_comma_in_an_account_is_refused_in_a_row_without_its_last_field` is expected to fail.
 
 **Regression.** A model tester found that the rule refused `KWD,12.500,1,12345678`, because it took the point for a thousands separator. With three decimals it no longer does: `an_amount_with_three_decimals_is_accepted_before_numeric_fields`.
+
+## Protocol version 4
+
+**A stated limit,** by the argument above, which no ledger rule changes: both readings are valid CSV. `docs/transfer-files.md` states it, and the expected failure is deleted.

@@ -23,3 +23,7 @@ That refused the ordinary references `48213aed` and `FR 1234`. Hexadecimal text 
 A second payment needs both forms to pass, so the forms in which a spreadsheet saves such an amount, such as `R 100.00`, `R100,00` and `R1 000`, are refused. A cell that is saved without its format, as `100`, is not.
 After `R100` was paid, a row `100` with equal content is either that cell, which must not be paid, or invoice 100, which must. The file, the command, the chain and the local records are equal in both cases.
 So only refusing one of the two forms excludes the second payment, and both are ordinary references.
+
+## Protocol version 4
+
+**A stated limit,** by the argument above: the ledger sees two ids. In a file with `--batch-id`, the marker now refuses any such conversion. `docs/transfer-files.md` states it, and the expected failure is deleted.

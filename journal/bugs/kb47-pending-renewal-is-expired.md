@@ -21,3 +21,8 @@ Believing `pending` or silence would let one faulty validator withhold every `ex
 Test: `a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date`. The tester's script passes. Cost: a renewal that was recorded and never sent keeps its row `pending` until its deadline.
 
 **With the fix disabled.** Without the wait for slots, the two tests of a pending renewal and Python's test fail with `expired`. Without the record, the last test fails with `paid_after_date`. The test of a false `pending` is a control.
+
+## Protocol version 4
+
+**Fixed.** `expired` is open, with exit status 3, while the id can be used, and `transfer cancel` gives the final answer (I4, I5). The wait for eight slots and the record are deleted.
+`an_expired_row_stays_open_until_it_is_renewed_or_cancelled` replaces the expected failure: a validator withholds a renewal while the chain advances, and delivers it after the cancellation.

@@ -42,3 +42,8 @@ A validator opens one file for every 64 slots, even for a member without transfe
 
 That machine is typically the replacement of a failed one, and after three years its file expires during the wait. One lost segment would stop it for ever, and a bank that sends 40 transfers a second would store 160 GB a year. The prototype was dropped.
 A time limit would keep payments possible, but 10 s cover two days of an empty chain, or 80 minutes at that load. The sample reaches genesis in less, so the index cannot replace it.
+
+## Protocol version 4
+
+**Fixed.** The ledger never forgets a permanent id, and a dated one cannot outlive its entry (I1, I2). The search and the date record above are deleted, with their tests.
+`a_paid_id_is_not_paid_again_under_a_new_date_at_any_age` replaces the expected failure, on the same chain of 5,100 windows with the paid row last.

@@ -30,3 +30,8 @@ Both arguments assume that a command sends only its file's rows, under their pre
 |---|---|
 | Ids from the batch and the line number | It changes the ids of paid rows, and a reordered file becomes a conflict or pays twice |
 | A transfer of zero as a lock, whose id derives from the batch | Statements and reconciliations get a transfer that no file has. Its 4 kB cannot list the rows, which distinguishing an edit from an extension needs, and earlier releases take no lock |
+
+## Protocol version 4
+
+**Fixed** by the marker of [the name](../batch-markers.md), which also states what remains for names from before the switch. The record and its tests are deleted.
+Tests: `an_unpaid_batch_refuses_its_edit_at_any_age_and_can_be_renewed_and_extended`, `only_one_of_the_files_that_race_under_a_name_is_paid`, `a_batch_can_be_repeated_reordered_and_extended_but_not_edited`.

@@ -233,6 +233,9 @@ fn convert_unused(
         PaymentStatus::Unknown if result.was_submitted => {
             return RowResult::new(RowStatus::Pending, result.reason);
         }
+        PaymentStatus::Unknown if result.reason.is_empty() && get_deadline().is_none() => {
+            "a proof that it expired needs its --date or its expiry".into()
+        }
         _ => result.reason,
     };
     RowResult::new(result.status.into(), reason)

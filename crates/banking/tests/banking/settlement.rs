@@ -181,7 +181,7 @@ async fn the_date_option_of_a_comparison_does_not_apply_to_incoming_rows() {
     let (mock, network) = start_network().await;
     finalize_rows(&mock, &["A,0,1,5,EUR,", "D,1,0,5,EUR,"]).await;
     let options = InputOptions {
-        date_ms: Some(*DATE_MS - 1),
+        date_ms: Some(*DATE_MS + 3_600_000),
         is_lookup: true,
         includes_incoming: true,
         ..get_default_options()

@@ -1,0 +1,31 @@
+# Files without ids under protocol version 4
+
+## Problem
+
+A row without an id gets one from its content, so the ledger takes an edited row for a new payment. Release 0.4.0 kept a local record and searched the statement,
+which missed another machine's pending file and anything older than three windows (KB6). Rule F2 gives the name a marker with the row count and a digest.
+
+## Decisions
+
+| Question | Option | Result |
+|---|---|---|
+| The digest | Of the sorted ids | Rejected: an id ignores leading zeros, so a file whose accounts a spreadsheet shortened would pay its unpaid rows to those accounts |
+| | Of the sorted undated fingerprints | Chosen. A test pins it |
+| Whether a longer file contains the earlier rows | Try all subsets | Impossible: a digest does not reveal its subset |
+| | Put every id into markers | Rejected: 1,600 markers for 200,000 rows, each against the quota |
+| | Try the first `n` rows, then the rows whose ids are used | Chosen. It covers an appended file, a cut file, and any order after a complete run. A reordered extension of a partly paid file is refused, and the error says to append |
+| Several debtors | One digest for each debtor's rows | Rejected: a row that moves to another debtor would pass |
+| | Each debtor marks the whole file | Chosen. The lowest goes first, so that a race has one winner |
+| `cancel` | Needs no marker | Rejected: an edited file would be `cancelled` while its original is paid |
+| A file with only the unpaid rows | Accept it, as 0.4.0 did | Impossible: it looks like an edit. Renewing one of several dates needed it, so `--previous-date` now leaves the rows of other dates unchanged |
+
+The markers of a name form a chain by inclusion, so a file is compared only with the last one. A lookup's `None` has no proof, but the ledger decides the submission that follows it.
+
+## Names from before the switch
+
+They have no marker. Any row that was paid before the switch reveals the name at any age, at one lookup for each row.
+A file in which every paid row is edited, such as a corrected file of one row, has no such row. The design accepted that, but 0.4.0 refused it, so the statement is still read, from three windows
+before the file's first date until the switch. That range is empty for files that are dated three windows after the switch.
+
+**Limit.** A name that was paid before the switch, over three windows before the file's first date, is not recognized if every paid row is edited. Only the whole statement shows it, and reading that for
+each new name would make every batch depend on the chain's age. Release 0.4.0 had this limit without its local record. A file that keeps its date is always recognized.
