@@ -19,7 +19,7 @@ pub enum RowStatus {
     AlreadyFinalized,
     /// A cancel marker used its id.
     Cancelled,
-    /// An equal transfer with this id took effect before the row's date.
+    /// An equal transfer with this id took effect under an earlier date.
     PaidBeforeDate,
     /// The id took effect with other content.
     Conflict,
@@ -185,7 +185,7 @@ impl RowResult {
         let time = TimeMs(timestamp_ms);
         match status {
             RowStatus::PaidBeforeDate => reasons.push(format!(
-                "its id was paid at {time}, before its date, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date. Otherwise it is unpaid"
+                "its id was paid at {time}, under an earlier date, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date. Otherwise it is unpaid"
             )),
             RowStatus::Finalized if applied.get_key() != subject.get_label().2 => reasons.push(format!(
                 "it was paid at {time} by its renewal, which has the id {}",

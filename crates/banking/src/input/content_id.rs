@@ -51,7 +51,7 @@ pub(super) fn check_content_text(text: &str) -> Result<(), String> {
         return Ok(());
     }
     Err(format!(
-        "{text:?} has invisible characters ({}), which change the row's id. Look the file up with `delmora transfer status --output`. If this row is paid or pending, add the listed ids to the file as an id column; otherwise remove those characters",
+        "{text:?} has invisible characters ({}), which change the row's id. Look the file up with `delmora transfer status --output`, with and without them. If a row is paid or pending with them, add an id column in which each row has its paid or pending id, or else its id without them; otherwise remove them",
         describe_invisible_characters(text)
     ))
 }

@@ -36,7 +36,7 @@ async fn a_paid_id_is_not_paid_again_under_a_new_date_at_any_age() {
         &[(Finalized, 1), (PaidBeforeDate, 1)],
     );
     assert!(
-        !summary.has_open_rows() && summary.details[0].contains("before its date"),
+        !summary.has_open_rows() && summary.details[0].contains("under an earlier date"),
         "{summary}"
     );
     assert_counts(
@@ -135,6 +135,19 @@ async fn an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_conf
         );
     }
     assert_eq!(fixture.list_paid_amounts().await, [5]);
+}
+
+#[tokio::test]
+async fn a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file() {
+    let fixture = Fixture::start().await;
+    assert_counts(fixture.submit_text(RENT, 5).await, &[(Finalized, 1)]);
+    assert_counts(fixture.submit_text(RENT, 2).await, &[(PaidBeforeDate, 1)]);
+    assert_counts(fixture.look_up_text(RENT, 2).await, &[(PaidBeforeDate, 1)]);
+    assert_counts(fixture.renew_text(RENT, 1, 2).await, &[(PaidBeforeDate, 1)]);
+    assert_counts(
+        fixture.renew_text(RENT, 1, 5).await,
+        &[(AlreadyFinalized, 1)],
+    );
 }
 
 /// KB47. Validator 3 holds a renewal that it forwards only later.
