@@ -28,4 +28,4 @@ A file in which every paid row is edited, such as a corrected file of one row, h
 before the file's first date until the switch. That range is empty for files that are dated three windows after the switch.
 
 **Limit.** A name that was paid before the switch, over three windows before the file's first date, is not recognized if every paid row is edited. Only the whole statement shows it, and reading that for
-each new name would make every batch depend on the chain's age. Release 0.4.0 had this limit without its local record. A file that keeps its date is always recognized.
+each new name would make every batch depend on the chain's age. Release 0.4.0 had this limit without its local record. A file that keeps its date is always recognized, by the proved statement; the lookups for older dates rest on the validators' `unknown`.

@@ -2,14 +2,39 @@
 
 use std::fs;
 use std::io::Write;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
+use delmora_banking::receipt_file::LineVerifier;
+use delmora_client::ProofVerifier;
+use delmora_types::Genesis;
 use jiff::{SignedDuration, Timestamp};
 use nix::sys::signal::Signal;
 
 use crate::support::*;
 
 const WINDOW: SignedDuration = SignedDuration::from_secs(20);
+
+/// Each receipt in `text` must outlast its validator set, by the signatures of a quorum or by an anchor.
+fn assert_receipts_are_permanent(genesis_path: &Path, text: &str) {
+    let verifier = ProofVerifier::new(Genesis::load(genesis_path).unwrap());
+    let mut line_verifier = LineVerifier::new(verifier.get_genesis());
+    let (mut receipt_count, mut minority_count, mut anchor_count) = (0, 0, 0);
+    for (number, line) in (1..).zip(text.lines()) {
+        let line = line_verifier
+            .verify_line(number, line.as_bytes(), &verifier)
+            .unwrap();
+        receipt_count += line.receipts.len();
+        minority_count += (line.receipts.iter())
+            .filter(|(_, receipt)| !verifier.is_permanent(receipt))
+            .count();
+        anchor_count += line.anchors.len();
+    }
+    assert!(
+        receipt_count > 0 && anchor_count >= minority_count,
+        "{text}"
+    );
+}
 
 #[test]
 fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
@@ -78,7 +103,6 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         "id,creditor_member,amount,currency,date\nA,1,5,EUR,{date}\nZ,1,5,EUR,2999-01-01\n"
     );
     fs::write(directory.join("mixed.csv"), mixed).unwrap();
-    // The anchor of a stored receipt is fetched whatever its proof is.
     for _ in 0..2 {
         assert_output(
             "transfer submit mixed.csv --receipts mixed.jsonl",
@@ -87,7 +111,7 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         );
     }
     let saved = fs::read_to_string(directory.join("mixed.jsonl")).unwrap();
-    assert!(saved.contains("\"anchors\""));
+    assert_receipts_are_permanent(&directory.join("devnet/genesis.json"), &saved);
     assert_output("transfer status receipts.jsonl", 0, "finalized: 2");
     assert_output(
         &format!("transfer status --id A --date {date}"),
