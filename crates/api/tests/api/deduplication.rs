@@ -90,7 +90,7 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
             );
             Some(id_use.classify_payment(
                 transfer.as_ref().into(),
-                None,
+                delmora_types::api::FirstDate::Implied,
                 fixture.network.genesis.get_parameters(),
             ))
         }

@@ -93,7 +93,7 @@ impl Validator {
         let (configuration, deadline) = (self.chain.get_configuration(), Instant::now() + timeout);
         let verifier = GenesisVerifier::new(&configuration);
         let is_valid = Vec::from_iter(transfers.iter().map(|transfer| {
-            (configuration.get_protocol_version() >= 4 || !transfer.as_ref().is_marker())
+            configuration.can_decode(transfer.as_ref())
                 && verifier.verify_batch(&[], &[transfer.as_ref()])
         }));
         let first_slot = self.chain.get_finalized_slot().next();

@@ -98,6 +98,41 @@ async fn the_attempts_of_a_clock_that_is_ahead_are_one_payment() {
 }
 
 #[tokio::test]
+async fn a_payment_of_yesterday_that_took_effect_today_is_not_that_of_today() {
+    let network = MockNetwork::start(4).await;
+    let (client, today_ms) = (start_client(&network), get_unix_time_ms() - 3_600_000);
+    let yesterday_ms = today_ms - 24 * 3_600_000;
+    for (date_ms, previous_date_ms, expected) in [
+        (yesterday_ms, None, PaymentStatus::Finalized),
+        (today_ms, None, PaymentStatus::PaidBeforeDate),
+        (today_ms, Some(yesterday_ms), PaymentStatus::Finalized),
+    ] {
+        let payment = build_payment([1; 16], date_ms, previous_date_ms);
+        assert_eq!(
+            submit_payment(&client, &network, &payment).await.status,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_renewal_finds_a_first_attempt_with_a_short_deadline() {
+    let network = MockNetwork::start(4).await;
+    let (client, now_ms) = (start_client(&network), get_unix_time_ms());
+    let body = TransferBody {
+        id: [1; 16],
+        expires_at_ms: now_ms + 60_000,
+        ..build_body()
+    };
+    expect_finality(client.submit_body(&body, get_secret_key(&network)).await);
+    let renewal = build_payment([1; 16], now_ms, Some(now_ms - 1000));
+    assert_eq!(
+        submit_payment(&client, &network, &renewal).await.status,
+        PaymentStatus::Finalized
+    );
+}
+
+#[tokio::test]
 async fn a_distant_deadline_does_not_make_an_earlier_use_this_payment() {
     let network = MockNetwork::start_in_past(4, 3_600_000).await;
     let now_ms = get_unix_time_ms();

@@ -591,7 +591,8 @@ fn a_validator_of_an_abandoned_set_exits_with_the_cause() {
     drop(validators);
 
     // As after an override of slot 0. Every certificate of this chain needs validator 2.
-    for peer in peers {
+    for (index, peer) in peers.iter().enumerate() {
+        network.reboot_host(index);
         fs::remove_dir_all(peer.directory.join("data")).unwrap();
         run_successfully(&peer.directory, "init --config validator.toml");
     }
