@@ -368,10 +368,10 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
 }
 
 #[tokio::test]
-async fn a_paid_row_with_a_later_expiry_is_the_same_payment() {
+async fn a_paid_row_with_a_later_expiry_is_not_confirmed() {
     let (_mock, network) = start_network().await;
     let directory = tempfile::tempdir().unwrap();
-    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::AlreadyFinalized)] {
+    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::PaidBeforeDate)] {
         let path = directory.path().join("receipts.jsonl");
         let paths = ResultPaths {
             results: None,
