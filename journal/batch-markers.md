@@ -29,3 +29,18 @@ before the file's first date until the switch. That range is empty for files tha
 
 **Limit.** A name that was paid before the switch, over three windows before the file's first date, is not recognized if every paid row is edited. Only the whole statement shows it, and reading that for
 each new name would make every batch depend on the chain's age. Release 0.4.0 had this limit without its local record. A file that keeps its date is always recognized, by the proved statement; the lookups for older dates rest on the validators' `unknown`.
+
+## Cost
+
+Seconds for `transfer submit` of 200,000 rows with references, and for its repeat, in three alternating runs. Release builds of 0.4.0 on protocol version 3 and of this change on version 4;
+four validators and the command share three cores of a machine with a load average of 38 to 61, so differences of about 2 s are noise. The old chain has a window of 60 s.
+
+| Chain | Build | First run | Repeat |
+|---|---|---|---|
+| Within its first window | 0.4.0 | 10.1, 8.2, 10.2 | 5.5, 5.8, 8.0 |
+| | New | 7.1, 7.2, 7.5 | 8.8, 6.5, 7.2 |
+| Five to six windows old | 0.4.0 | 8.5, 7.3, 9.4 | 6.0, 6.2, 5.7 |
+| | New | 6.1, 6.1, 5.1 | 6.2, 7.8, 4.5 |
+
+We expected 0.4.0 to slow down with age. It did not here: its search of a few local, nearly empty windows is cheap, and its cost came from cold stores, which this does not measure.
+`the_requests_of_a_file_do_not_depend_on_the_age_of_the_chain` counts the requests at 10 and 5,100 windows: one submission and at most one lookup for a new row, and two lookups for a paid one.

@@ -36,3 +36,6 @@ Cost: 24 bytes for each renewed row, and a writable `state_directory` for renewa
 **Removed with its premise.** An id is one payment, and `--reuse-ids` and the renewal record are gone, so a "separate payment with the same id" cannot be made.
 A receipt from before a row's first date gives `paid_before_date`. One from after it is that row's renewal, so a bank that never paid January's `RENT`, and paid February's under the same reference, sees January's as paid: a recurring reference must include its period.
 Test: `an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confirms_no_later_row`.
+
+A late payment under an earlier date first confirmed the next date's row too, because rule I3 compared only timestamps. The earlier deadline in its receipt now gives `paid_before_date`:
+`a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file`.

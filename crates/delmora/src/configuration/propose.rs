@@ -179,8 +179,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
     let build_proposal = async {
         let client = network.start_client()?;
-        let status = (client.fetch_confirmed_change_status().await?).map_err(anyhow::Error::msg)?;
-        super::show::require_stated_proofs(&client, &status).await?;
+        let status =
+            (super::show::fetch_checked_status(&client).await?).map_err(anyhow::Error::msg)?;
         let configuration = client.get_configuration();
         let expires_at_ms = get_unix_time_ms() + arguments.valid_hours * HOUR_MS;
         let number = status.next_change_number;

@@ -37,10 +37,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let network = arguments.offline.network.load_current_network()?;
     let fetch_status = async {
         let client = network.start_client()?;
-        let status = client.fetch_confirmed_change_status().await?;
-        if let Ok(status) = &status {
-            require_stated_proofs(&client, status).await?;
-        }
+        let status = fetch_checked_status(&client).await?;
         let usage = timeout(USAGE_TIMEOUT, client.fetch_identity_usage()).await;
         let usage = usage
             .map_err(anyhow::Error::from)
@@ -72,8 +69,19 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Like [`Client::fetch_confirmed_change_status`], and fails if the known configuration may be outdated.
+/// An unconfirmed status suffices for that, since the failure states nothing.
+pub(super) async fn fetch_checked_status(client: &Client) -> Result<Result<ChangeStatus, String>> {
+    let confirmed = client.fetch_confirmed_change_status().await?;
+    match &confirmed {
+        Ok(status) => require_stated_proofs(client, status).await?,
+        Err(_) => require_stated_proofs(client, &client.fetch_change_status().await?).await?,
+    }
+    Ok(confirmed)
+}
+
 /// Fails unless `client` has the proof of every configuration that has one according to `status`.
-pub(super) async fn require_stated_proofs(client: &Client, status: &ChangeStatus) -> Result<()> {
+async fn require_stated_proofs(client: &Client, status: &ChangeStatus) -> Result<()> {
     let expected =
         (status.latest_configuration_number).saturating_sub(status.scheduled.len() as u64);
     if client.get_configuration().get_number() < expected {

@@ -153,12 +153,16 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
         run_successfully(path, &approve_change(path, name, operations, 0..3));
         let overrides = [("next_change_number", number), ("finalized_slot", u64::MAX)];
         let liar = start_stale_endpoint(&runtime, healthy, &overrides);
-        // Like release 0.3.1, it states the true number and serves no schedule.
+        // It states the true number and serves no schedule, as for a member's certificate.
         let honest = start_stale_endpoint(&runtime, healthy, &overrides[1..]);
         write_client_config(path, "member", &[(3, &liar), (0, &honest)]);
+        liar
     };
     let propose = "configuration propose --suspend-member 0 --config member.toml";
-    execute_change("size", "--max-block-bytes 1000000", 1);
+    let liar = execute_change("size", "--max-block-bytes 1000000", 1);
+    // The one plausible status may be false too, so it needs its proof (T2).
+    assert_fails_with(path, propose, "change number is not confirmed");
+    write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
     assert_prints(path, propose, "wrote change-2.json");
     // No configuration distinguishes this change from the member's own suspension.
     execute_change("suspension", "--suspend-member 1", 2);
@@ -307,7 +311,7 @@ fn present_values_are_printed_only_with_a_current_slot() {
     let stale = start_stale_endpoint(&runtime, healthy, &[]);
     assert_prints(path, SUSPEND, "(configuration 1)");
     std::fs::copy(path.join("member-key.json"), path.join("stale-key.json")).unwrap();
-    write_client_config(path, "stale", &[(3, &stale)]);
+    write_client_config(path, "stale", &[(2, &stale), (3, &stale)]);
     for arguments in [
         "show change.json --genesis genesis.json",
         "show change.json --config stale.toml --timeout 2",
