@@ -5,17 +5,14 @@
 
 mod allocator;
 mod banking;
-mod bench;
 mod configuration;
-mod devnet;
 mod genesis;
 mod init;
 mod keygen;
-mod load;
 mod logging;
 mod override_signing_floor;
-mod scenario_arguments;
-mod testbed;
+#[cfg(feature = "testbed")]
+mod testbed_commands;
 mod validator;
 
 use std::process::ExitCode;
@@ -48,8 +45,6 @@ enum Command {
     /// Use it only when more than f validators lost their disks, and read the runbook in
     /// docs/operations.md first: it can fork the chain.
     OverrideSigningFloor(override_signing_floor::Arguments),
-    /// Creates or resumes a local network and runs it until SIGINT or SIGTERM.
-    Devnet(devnet::Arguments),
     /// Submits transfers and looks them up.
     #[command(subcommand)]
     Transfer(banking::transfer::Command),
@@ -64,20 +59,13 @@ enum Command {
     /// Shows and changes the members, validators, parameters and protocol version.
     #[command(subcommand)]
     Configuration(configuration::Command),
-    /// Submits open-loop load to a running network and reports its latency.
-    Load(load::Arguments),
-    /// Runs a scenario on a temporary local network, checks the promises and reports the figures.
-    Bench(bench::Arguments),
-    /// The steps of a benchmark on real machines.
-    #[command(subcommand)]
-    Testbed(testbed::Command),
     /// Creates a secret key file and its signed entry, for the genesis ceremony or a change.
     Keygen(keygen::Arguments),
     /// The steps of the genesis ceremony.
     Genesis(genesis::Arguments),
-    /// Runs one link proxy worker. Started by `devnet` and `bench`.
-    #[command(hide = true)]
-    LinkProxy,
+    #[cfg(feature = "testbed")]
+    #[command(flatten)]
+    Testbed(testbed_commands::Command),
 }
 
 fn main() -> ExitCode {
@@ -122,18 +110,15 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Validator(arguments) => validator::run_command(arguments),
         Command::OverrideSigningFloor(arguments) => override_signing_floor::run_command(arguments),
-        Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),
         Command::Statement(arguments) => banking::statement::run_command(arguments),
         Command::Blocks(arguments) => banking::blocks::run_command(arguments),
         Command::Reconcile(arguments) => banking::reconcile::run_command(arguments),
         Command::Verify(arguments) => banking::verify::run_command(arguments),
         Command::Configuration(command) => configuration::run_command(command),
-        Command::Load(arguments) => load::run_command(arguments),
-        Command::Bench(arguments) => bench::run_command(arguments),
-        Command::Testbed(command) => testbed::run_command(command),
         Command::Keygen(arguments) => keygen::run_command(arguments),
         Command::Genesis(arguments) => genesis::run_command(arguments),
-        Command::LinkProxy => Ok(delmora_link_proxy::run_worker()?),
+        #[cfg(feature = "testbed")]
+        Command::Testbed(command) => testbed_commands::run_command(command),
     }
 }

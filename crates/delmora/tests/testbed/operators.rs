@@ -49,14 +49,6 @@ pub fn assert_prints(directory: &Path, arguments: &str, expected: &str) {
     assert!(stdout.contains(expected), "delmora {arguments}\n{stdout}");
 }
 
-/// Waits until `count` peers of the validator at `address` report that they implement version 3.
-pub fn wait_for_version_reports(address: &str, count: usize) {
-    wait_until("the peers report their protocol version", || {
-        let status = fetch_response(address, "/v1/status")?;
-        (status.matches("\"supported_protocol_version\":3").count() == count).then_some(())
-    });
-}
-
 /// Returns four ready validators, and a directory with their keys and the config of member 0.
 pub fn start_network() -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
     start_network_with(100, 8)

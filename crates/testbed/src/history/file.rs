@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use delmora_types::View;
 use parking_lot::Mutex;
 
 use super::delta::{DeltaCoder, Direction};
@@ -15,14 +14,7 @@ use super::record::{NetworkSummary, Record};
 
 /// File name extension of record files.
 pub const RECORD_EXTENSION: &str = "records";
-const VERSION_LINE: &[u8] = b"delmora-records 5\n";
-/// Earlier versions have a subset of the record kinds.
-const READABLE_VERSION_LINES: [&[u8]; 4] = [
-    b"delmora-records 2\n",
-    b"delmora-records 3\n",
-    b"delmora-records 4\n",
-    VERSION_LINE,
-];
+const VERSION_LINE: &str = "delmora-records 6\n";
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -54,7 +46,7 @@ impl Recorder {
     pub fn create_file(path: &Path, network: &NetworkSummary) -> Result<Self> {
         let mut file = File::create_new(path)
             .with_context(|| format!("cannot create record file {}", path.display()))?;
-        file.write_all(VERSION_LINE)?;
+        file.write_all(VERSION_LINE.as_bytes())?;
         let mut writer = RecordWriter {
             path: path.to_owned(),
             encoder: zstd::Encoder::new(file, COMPRESSION_LEVEL)?,
@@ -62,7 +54,7 @@ impl Recorder {
             last_flush: Instant::now(),
             first_error: None,
         };
-        writer.write_value(&(network, network.backup_views))?;
+        writer.write_value(network)?;
         writer.encoder.flush()?;
         Ok(Self(Arc::new(Mutex::new(writer))))
     }
@@ -92,22 +84,16 @@ pub fn read_record_file(
     path: &Path,
 ) -> Result<(NetworkSummary, impl Iterator<Item = Result<Record>> + use<>)> {
     let file_bytes = std::fs::read(path)?;
-    let compressed = READABLE_VERSION_LINES
-        .iter()
-        .find_map(|line| file_bytes.strip_prefix(*line))
-        .context("the first line is not \"delmora-records\" with a version from 2 to 5")?;
+    let compressed = (file_bytes.strip_prefix(VERSION_LINE.as_bytes())).with_context(|| {
+        format!("the first line is not {VERSION_LINE:?}; read a record file with the release that wrote it")
+    })?;
     let mut bytes = Vec::new();
     let is_truncated = match zstd::Decoder::new(compressed)?.read_to_end(&mut bytes) {
         Ok(_) => false,
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => true,
         Err(error) => return Err(error.into()),
     };
-    let (mut network, mut remaining): (NetworkSummary, _) = postcard::take_from_bytes(&bytes)?;
-    (network.backup_views, remaining) = match file_bytes.starts_with(VERSION_LINE) {
-        true => postcard::take_from_bytes(remaining)?,
-        // Every coin view of those runs has a certificate of `View::DECISION`.
-        false => (View::DECISION.0 - 1, remaining),
-    };
+    let (network, remaining) = postcard::take_from_bytes(&bytes)?;
     let (mut offset, mut delta_coder) = (
         bytes.len() - remaining.len(),
         DeltaCoder::new(Direction::Decode),

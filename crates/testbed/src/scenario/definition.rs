@@ -1,10 +1,9 @@
 //! A whole scenario, and the built-in ones.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use delmora_types::{Configuration, Genesis};
+use delmora_types::Genesis;
 use serde::Deserialize;
 
 use super::fault::{Fault, Peers, ScheduledFault};
@@ -200,33 +199,6 @@ impl Scenario {
             + self.drain_timeout_s * 1000
     }
 
-    /// Returns each set of validators that serve no bank at one time while the others are a quorum.
-    pub fn list_fault_sets(&self, schedule: &[ScheduledFault]) -> Vec<BTreeSet<usize>> {
-        let times_ms = schedule
-            .iter()
-            .flat_map(|fault| [Some(fault.start_ms), fault.end_ms])
-            .flatten();
-        let sets = times_ms.map(|time_ms| {
-            let is_active = |fault: &&ScheduledFault| {
-                fault.effect.is_disabling()
-                    && (fault.start_ms..fault.end_ms.unwrap_or(u64::MAX)).contains(&time_ms)
-            };
-            BTreeSet::from_iter(
-                schedule
-                    .iter()
-                    .filter(is_active)
-                    .flat_map(|fault| fault.validators.iter().copied()),
-            )
-        });
-        let max_faults = Configuration::compute_max_faults(self.validators);
-        let retiring =
-            BTreeSet::from_iter(self.list_replacements().unwrap_or_default().into_values());
-        let sets = sets
-            .filter(|set| set.len() <= max_faults)
-            .chain([BTreeSet::new()]);
-        Vec::from_iter(BTreeSet::from_iter(sets.map(|set| &set | &retiring)))
-    }
-
     /// Validates the scenario and returns every occurrence of its faults.
     pub fn build_fault_schedule(&self) -> Result<Vec<ScheduledFault>> {
         validate_validator_count(self.validators)?;
@@ -249,6 +221,8 @@ impl Scenario {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::super::fault::Effect;
     use super::*;
     use crate::workload::Signing;

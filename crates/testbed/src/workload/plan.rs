@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::Surge;
+use super::surge::{MAX_RATE, Surge};
 
 /// Smallest generated transfer: the fixed fields, two accounts and the signature.
 pub const MIN_TRANSFER_BYTES: usize = 161;
@@ -14,7 +14,6 @@ pub const MIN_TRANSFER_BYTES: usize = 161;
 pub const MAX_TRANSFER_BYTES: usize = MIN_TRANSFER_BYTES + 4096;
 /// UUIDv7 timestamps have 48 bits.
 const MAX_START_TIME_MS: u64 = 1 << 47;
-pub(super) const MAX_RATE: f64 = 1_000_000.0;
 const MAX_BANK_COUNT: u32 = 10_000;
 /// The report stores arrival times as `u32` milliseconds.
 const MAX_RUN_MS: u64 = 24 * 3_600_000;

@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::plan::MAX_RATE;
+/// The limit on the transfers per second, also during a surge.
+pub(super) const MAX_RATE: f64 = 1_000_000.0;
 
 /// An interval with a higher rate. Times count from the start of the warm-up.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

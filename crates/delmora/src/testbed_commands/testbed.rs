@@ -16,7 +16,7 @@ use delmora_testbed::scenario::Scenario;
 use delmora_testbed::{Shard, run_until_signal};
 use delmora_types::print_line;
 
-use crate::scenario_arguments::{NetworkOverrides, TimingOverrides};
+use super::scenario_arguments::{NetworkOverrides, TimingOverrides};
 
 #[derive(Subcommand)]
 pub enum Command {

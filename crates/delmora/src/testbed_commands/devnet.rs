@@ -8,7 +8,7 @@ use delmora_testbed::devnet::{DevnetOptions, run_devnet};
 use delmora_testbed::run_until_signal;
 use delmora_testbed::scenario::Scenario;
 
-use crate::scenario_arguments::NetworkOverrides;
+use super::scenario_arguments::NetworkOverrides;
 
 #[derive(Args)]
 pub struct Arguments {

@@ -10,7 +10,7 @@ use delmora_testbed::report::print_figures;
 use delmora_testbed::scenario::Scenario;
 use delmora_testbed::{Shard, run_until_signal};
 
-use crate::scenario_arguments::LoadOverrides;
+use super::scenario_arguments::LoadOverrides;
 
 #[derive(Args)]
 pub struct Arguments {

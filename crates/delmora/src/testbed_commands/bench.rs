@@ -9,7 +9,7 @@ use delmora_testbed::report::print_figures;
 use delmora_testbed::run_until_signal;
 use delmora_testbed::scenario::{Scenario, list_built_in_names};
 
-use crate::scenario_arguments::{LoadOverrides, NetworkOverrides};
+use super::scenario_arguments::{LoadOverrides, NetworkOverrides};
 
 #[derive(Args)]
 pub struct Arguments {
