@@ -7,6 +7,7 @@ use std::sync::Arc;
 use delmora_core::{
     Action, Config, Ingress, Input, Message, Now, Record, Replica, Restorer, Setup,
 };
+use delmora_execution::MemoryLedger;
 use delmora_types::Configuration;
 use delmora_types::*;
 
@@ -150,6 +151,7 @@ impl Cluster {
         }
         let start_node = |index: u16| {
             let setup = Setup {
+                runtime_record: Some(delmora_core::RuntimeRecord::FIRST_START),
                 verifier: Arc::new(HashVerifier),
                 secret_key: Arc::new(
                     NETWORK.validator_keys[usize::from(index)]

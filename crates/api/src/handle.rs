@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use delmora_types::api::BlockSummary;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, MemberId, Transfer, Verifier};
 use prometheus_client::registry::Registry;
@@ -15,6 +17,7 @@ use crate::metrics::Metrics;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingTable;
+use crate::usage::{UsageMetrics, UsageTracker};
 use crate::{Backend, Limits};
 
 /// The runtime's handle to the API. Cheap to clone, and usable from any thread.
@@ -29,27 +32,39 @@ impl Api {
     pub fn new(
         genesis: Genesis,
         verifier: Arc<dyn Verifier>,
-        backend: Arc<dyn Backend>,
+        backend: impl Into<Backend>,
         limits: Limits,
     ) -> Self {
+        let Backend {
+            reader,
+            health,
+            submitter,
+            attester,
+        } = backend.into();
         let metrics = Metrics::new();
-        let tip = backend.get_chain_state();
-        let pending = PendingTable::new(&limits, &tip, metrics.pending_bytes.clone());
+        let tip = reader.get_chain_state();
+        let pending = Arc::new(PendingTable::new(&limits, &tip, &metrics));
+        let create_admitter =
+            |submitter| Admitter::new(pending.clone(), verifier, reader.clone(), submitter);
         let shutdown = CancellationToken::new();
         let state = State {
-            chain: Chain::new(backend.clone(), tip.get_link().slot),
+            chain: Chain::new(reader.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
+            usage: Arc::new(UsageTracker::new(reader.clone())),
             proof_cache: Default::default(),
             skipped_repeats: Default::default(),
             finality_maximum: Default::default(),
-            record_admitter: Default::default(),
-            admitter: Admitter::new(pending, verifier, backend.clone()),
+            record_throttle: Default::default(),
+            admitter: submitter.map(create_admitter),
+            pending,
             stream_cancellation: shutdown.child_token(),
             shutdown,
             is_ready: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             genesis,
-            backend,
+            reader,
+            health,
+            attester,
             limits,
             metrics,
         };
@@ -61,17 +76,20 @@ impl Api {
     /// Registers the `delmora_api_*` metrics. `registry` must have no prefix.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.state.metrics.register_metrics(registry);
+        registry.register_collector(Box::new(UsageMetrics(self.state.usage.clone())));
     }
 
     /// Records the undecided transfers of the WAL as pending and charges them, without submitting them.
     pub fn restore_pending(&self, transfers: &[Transfer]) {
-        self.state.admitter.restore_transfers(transfers);
+        if let Some(admitter) = &self.state.admitter {
+            admitter.restore_transfers(transfers);
+        }
     }
 
     /// Releases the [`Transfer::get_pending_size`] of submitted or restored transfers that the
     /// backend no longer holds, by debtor. It does not block.
     pub fn release_quota(&self, byte_counts: BTreeMap<MemberId, usize>) {
-        self.state.admitter.pending.release_quota(byte_counts);
+        self.state.pending.release_quota(byte_counts);
     }
 
     /// Opens the transfer and block endpoints. Call it when the rejoin (R6.1) is done.
@@ -92,13 +110,24 @@ impl Api {
         self.state.proof_cache.insert_certificate(certificate);
     }
 
-    fn record_finality(&self, block: &FinalizedBlock, now_ms: u64) {
+    /// Returns the summary of `block`. Its latency runs from its slot's start, or from the first
+    /// admission of its oldest transfer, which was `max_wait` ago.
+    fn summarize_block(&self, block: &FinalizedBlock, max_wait: Duration) -> BlockSummary {
+        // A block that is fetched before the validator is ready says nothing about the network's latency.
+        if !self.state.is_ready.load(Ordering::Acquire) {
+            return BlockSummary::new(block, None);
+        }
+        let now_ms = get_unix_time_ms();
         let previous = self.state.chain.get_latest_summary();
         let start_ms = (previous.filter(|previous| previous.slot.next() == block.link.slot))
             .and_then(|previous| previous.next_start_ms)
             .unwrap_or(block.block.get_header().timestamp_ms);
-        (self.state.finality_maximum.lock())
-            .record_latency(now_ms, now_ms.saturating_sub(start_ms));
+        let finality_ms = (now_ms.saturating_sub(start_ms)).max(max_wait.as_millis() as u64);
+        (self.state.finality_maximum.lock()).record_latency(now_ms, finality_ms);
+        BlockSummary {
+            finality_ms: Some(finality_ms),
+            ..BlockSummary::new(block, Some(now_ms))
+        }
     }
 
     /// Makes `block` readable and answers the requests that wait for its transfers.
@@ -106,21 +135,18 @@ impl Api {
     /// Call it in slot order, after the index and the archive hold the block. Only a state sync may
     /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
-        // A block that is fetched before the validator is ready says nothing about the network's latency.
-        let finalized_at_ms = (self.state.is_ready.load(Ordering::Acquire)).then(get_unix_time_ms);
-        if let Some(now_ms) = finalized_at_ms {
-            self.record_finality(&block, now_ms);
-        }
         if block.link.slot != self.state.chain.get_finalized_slot().next() {
-            self.state.admitter.pending.require_lookups();
+            self.state.pending.require_lookups();
         }
-        // In this order, a transfer that has left the pending table has a readable block.
-        self.state.skipped_repeats.record_block(&block);
-        self.state
-            .chain
-            .append_block(block.clone(), finalized_at_ms);
-        let tip = self.state.backend.get_chain_state();
-        self.state.admitter.pending.resolve_block(&block, &tip);
+        let tip = self.state.reader.get_chain_state();
+        if tip.get_absence_rules().is_none() {
+            self.state.skipped_repeats.record_block(&block);
+        }
+        self.state.usage.record_block(&block);
+        self.state.pending.resolve_block(&block, &tip, |max_wait| {
+            let summary = self.summarize_block(&block, max_wait);
+            self.state.chain.append_block(block.clone(), summary);
+        });
         self.state.followers.release_slot(block.link.slot);
     }
 }

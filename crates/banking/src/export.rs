@@ -17,8 +17,9 @@ use crate::anchors::AnchorSource;
 use crate::carried_proofs::LineEncoder;
 use crate::input::Column;
 use crate::network::Network;
-use crate::output::{OutputKind, escape_cell};
+use crate::output::OutputKind;
 use crate::range::{Range, RangeReader, TimeRange};
+use crate::text::escape_cell;
 
 /// Version 2 can hold blocks of either protocol version, and version 3 also `omitted_blocks`.
 /// An export states the lowest version that it needs.
@@ -95,7 +96,7 @@ pub struct Coverage {
     pub block_count: u64,
     /// The number of transfers that take effect.
     pub applied_count: u64,
-    /// The number of duplicate, conflicting and expired transfers.
+    /// The number of other transfers. Markers are in neither count.
     pub skipped_count: u64,
     /// Set if only this member's statement was read, which has no blocks or skipped transfers.
     pub member: Option<MemberId>,
@@ -106,15 +107,16 @@ pub struct Coverage {
 impl Coverage {
     pub(crate) fn add_block(&mut self, block: &FinalizedBlock) {
         let slot = block.link.slot;
-        let applied_count = block
-            .outcomes
-            .iter()
+        let applied_count = (block.outcomes.iter())
             .filter(|outcome| **outcome == Outcome::Applied)
+            .count();
+        let skipped_count = (block.iter_outcomes())
+            .filter(|(transfer, outcome)| *outcome != Outcome::Applied && !transfer.is_marker())
             .count();
         self.slots = Some((self.slots.map_or(slot, |(first_slot, _)| first_slot), slot));
         self.block_count += 1;
         self.applied_count += applied_count as u64;
-        self.skipped_count += (block.outcomes.len() - applied_count) as u64;
+        self.skipped_count += skipped_count as u64;
     }
 }
 
@@ -217,8 +219,8 @@ pub async fn export_blocks(
         (evidence.steps).splice(..0, omitted_blocks.into_iter().map(|omitted| omitted.step));
         if let (true, ChainProof::Checkpoint(checkpoint)) =
             (range.waits_for_anchors && !range.follow, &evidence.proof)
-            && let Some(anchor) = AnchorSource::new(&client)
-                .fetch_anchor(checkpoint.slot)
+            && let Some(anchor) = AnchorSource::new(&client, &network.verifier)
+                .fetch_header(checkpoint.slot)
                 .await
         {
             let expected = (checkpoint.slot, checkpoint.chain_hash);
@@ -243,8 +245,8 @@ pub async fn export_blocks(
         writer.write_all(&buffer)?;
         if range.waits_for_anchors && range.follow {
             let slots = unanchored_slot.into_iter().collect();
-            AnchorSource::new(&client)
-                .append_anchor_line(slots, encoder, &network.verifier, &mut writer)
+            AnchorSource::new(&client, &network.verifier)
+                .append_anchor_line(slots, encoder, &mut writer)
                 .await?;
         }
     }

@@ -2,20 +2,18 @@
 
 mod collector;
 mod column;
+mod content_id;
 mod control;
 mod csv_file;
 mod date;
-mod identity;
 mod json_lines;
-mod misdecoding;
 mod options;
 mod padded_quotes;
 mod row;
 mod spreadsheet;
-mod truncation;
-mod value_pattern;
 
-use std::borrow::Cow;
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -23,27 +21,16 @@ use delmora_types::Configuration;
 
 use self::collector::RowCollector;
 pub use self::column::Column;
+pub(crate) use self::content_id::iter_content_ids;
 pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;
-pub use self::identity::parse_id;
-pub(crate) use self::identity::{iter_content_ids, normalize_text};
+pub(crate) use self::date::compute_horizon_ms;
 pub use self::options::InputOptions;
 pub use self::row::{Row, TransferFile};
-use crate::results::InvalidInput;
+use crate::error::InvalidInput;
+use crate::text::normalize_line_endings;
 
 const MAX_FILE_BYTES: u64 = 2 << 30;
-
-/// Rows are invalid, and one names a member that the configuration lacks. A later one may have it.
-#[derive(Debug)]
-pub struct UnknownMemberError(pub String);
-
-impl std::fmt::Display for UnknownMemberError {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for UnknownMemberError {}
 
 impl TransferFile {
     /// Reads `path`: JSON Lines if it starts with `{`, otherwise CSV.
@@ -52,18 +39,25 @@ impl TransferFile {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        let read_file = || {
-            let byte_count = path.metadata()?.len();
-            ensure!(
-                byte_count <= MAX_FILE_BYTES,
-                InvalidInput(format!(
-                    "{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}; split the file"
-                ))
-            );
-            Self::parse(&std::fs::read(path)?, configuration, options)
-                .map_err(InvalidInput::mark_error)
-        };
+        let read_file = || Self::read_from(File::open(path)?, configuration, options);
         read_file().with_context(|| path.display().to_string())
+    }
+
+    /// Like [`Self::read`]. It reads `reader` once, so that may be a pipe.
+    pub(crate) fn read_from(
+        reader: impl Read,
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
+        let mut bytes = Vec::new();
+        let byte_count = reader.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+        ensure!(
+            byte_count as u64 <= MAX_FILE_BYTES,
+            InvalidInput(format!(
+                "the file exceeds the limit of {MAX_FILE_BYTES} bytes; split it"
+            ))
+        );
+        Self::parse(&bytes, configuration, options).map_err(InvalidInput::mark_error)
     }
 
     /// Parses the contents of a file. See [`Self::read`].
@@ -92,7 +86,7 @@ impl TransferFile {
                 encoding.name()
             );
         }
-        // Misdecoded text would change the derived ids, and the rows would be paid again.
+        // A legacy encoding accepts nearly any bytes, so the decoder does not report this contradiction.
         ensure!(
             !encoding.is_ascii_compatible()
                 || encoding == encoding_rs::UTF_8
@@ -106,7 +100,6 @@ impl TransferFile {
             "this is a JSON array; expected JSON Lines, with one object on each line"
         );
         let file = RowCollector::collect_rows(configuration, options, |collector| {
-            collector.encoding = encoding;
             if text.trim_start().starts_with('{') {
                 json_lines::read_rows(&text, collector);
                 return Ok(());
@@ -114,15 +107,18 @@ impl TransferFile {
             csv_file::read_rows(&text, collector)
         })?;
         control::check_totals(&file.rows, options)?;
-        if !options.is_lookup
-            && let Some(row) = file.rows.iter().find(|row| row.date_ms.is_none())
-        {
-            bail!(
-                "line {} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat: with the same date, no row is paid twice",
-                row.line
-            );
-        }
         Ok(file)
+    }
+
+    /// Refuses a file with a row that has no date, and so cannot be submitted.
+    pub fn require_dates(self) -> Result<Self> {
+        match self.rows.iter().find(|row| row.date_ms.is_none()) {
+            None => Ok(self),
+            Some(row) => bail!(InvalidInput(format!(
+                "line {} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat",
+                row.line
+            ))),
+        }
     }
 
     /// Validates one transfer that is given as column values, such as command line arguments.
@@ -138,14 +134,5 @@ impl TransferFile {
         })?;
         control::check_totals(&file.rows, options)?;
         Ok(file)
-    }
-}
-
-/// Converts to one line ending, so that line numbers and multi-line text do not depend on the platform.
-pub(crate) fn normalize_line_endings(text: Cow<'_, str>) -> Cow<'_, str> {
-    if text.contains('\r') {
-        text.replace("\r\n", "\n").replace('\r', "\n").into()
-    } else {
-        text
     }
 }

@@ -4,12 +4,11 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod amount;
-mod anchors;
-mod batch_record;
-mod batch_search;
+pub mod anchors;
+mod batch;
 mod carried_proofs;
 mod comparison;
-mod date_record;
+pub mod error;
 pub mod export;
 pub mod input;
 mod json_fields;
@@ -18,11 +17,12 @@ pub mod output;
 pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
-pub mod renewal_record;
+pub mod reference;
 pub mod results;
-mod selection;
-mod state_file;
+pub mod row_result;
 pub mod statement;
 pub mod status;
 pub mod submit;
+pub mod text;
+pub mod time;
 pub mod verify;

@@ -4,10 +4,8 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use delmora_types::ValidatorIndex;
+use delmora_types::{Configuration, ValidatorIndex};
 use serde::Deserialize;
-
-use crate::failover::FailoverStrategy;
 
 /// The API address of one validator.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -17,6 +15,22 @@ pub struct Endpoint {
     pub validator: ValidatorIndex,
     /// The base URL, such as `https://validator-7.example:8000`.
     pub url: String,
+}
+
+impl Endpoint {
+    /// Returns an index for the endpoint at `position` of a list, whose validator is not known.
+    /// Messages omit it, and it shares a region with no other.
+    pub fn make_placeholder_index(position: usize) -> ValidatorIndex {
+        ValidatorIndex(u16::MAX - (position % Configuration::MAX_VALIDATORS) as u16)
+    }
+}
+
+/// Returns how a message names `validator`.
+pub(crate) fn describe_validator(validator: ValidatorIndex) -> String {
+    match usize::from(u16::MAX - validator.0) < Configuration::MAX_VALIDATORS {
+        true => "the validator".into(),
+        false => format!("validator {validator}"),
+    }
 }
 
 /// PEM files for mutual TLS.
@@ -46,12 +60,9 @@ pub struct ClientConfig {
     pub read_timeout: Duration,
     /// The bound on unresolved transfers, past which submissions end with [`Error::QueueFull`]. Default: 64 MB.
     pub max_pending_bytes: usize,
-    /// Submits without the search for earlier uses, so an id that the ledger has forgotten is paid again
-    /// under a new date. It saves up to three history lookups for each id. Set it for ids
-    /// that recur on purpose or never repeat (`journal/bugs/kb4-plain-submission-pays-a-new-date.md`).
-    pub reuses_ids: bool,
-    /// Has no effect.
-    pub failover_strategy: FailoverStrategy,
+    /// The most transfers of one member's statement before protocol version 4 that are read into memory, at
+    /// about 100 bytes each. Beyond it, that member needs dated ids until it has migrated. Default: 2,000,000.
+    pub max_history_transfer_count: u64,
 }
 
 impl ClientConfig {
@@ -64,8 +75,7 @@ impl ClientConfig {
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(30),
             max_pending_bytes: 64_000_000,
-            reuses_ids: false,
-            failover_strategy: FailoverStrategy::default(),
+            max_history_transfer_count: 2_000_000,
         }
     }
 }

@@ -15,7 +15,9 @@ use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::pool::Pool;
 
-pub(crate) const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
+/// Nothing is signed for a network of a lower version.
+pub(crate) const MIN_PROTOCOL_VERSION: u32 = 3;
+const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns whether `result` has a proof whose signers may have retired over [`SYNCHRONIZATION_INTERVAL`]
 /// ago. A quorum certifies a receipt's timestamp, whereas an absence has none.
@@ -140,6 +142,20 @@ impl Pool {
         if synchronized_at.is_none_or(|time| time.elapsed() >= SYNCHRONIZATION_INTERVAL) {
             self.update_from_all().await;
             *synchronized_at = Some(Instant::now());
+        }
+    }
+
+    /// Implements [`crate::Client::fetch_supported_configuration`].
+    pub async fn fetch_supported_configuration(&self) -> Result<Configuration, Error> {
+        let mut configuration = self.verifier.get_configuration();
+        if configuration.get_protocol_version() < MIN_PROTOCOL_VERSION {
+            configuration = self.fetch_configuration().await?;
+        }
+        match configuration.get_protocol_version() {
+            MIN_PROTOCOL_VERSION.. => Ok(configuration),
+            version => Err(Error::Unsupported(format!(
+                "the listed validators prove only protocol version {version}; switch the network to version {MIN_PROTOCOL_VERSION} with release 0.4.0 first"
+            ))),
         }
     }
 

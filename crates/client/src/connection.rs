@@ -24,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
+use crate::config::describe_validator;
 use crate::error::RequestError;
 use crate::failover::timing::{MAX_REQUEST_TIMEOUT, REQUEST_TIMEOUT};
 use crate::tls::{DiagnosedStream, TlsClient};
@@ -89,8 +90,9 @@ impl Connection {
     ) -> Result<Self, Error> {
         let build_error = |reason: &str| {
             Error::Config(format!(
-                "url {:?} of validator {} {reason}",
-                endpoint.url, endpoint.validator
+                "url {:?} of {} {reason}",
+                endpoint.url,
+                describe_validator(endpoint.validator)
             ))
         };
         let uri: Uri = endpoint
@@ -197,19 +199,17 @@ impl Connection {
         content_type: &'static str,
         body: Bytes,
     ) -> Result<Response<Incoming>, RequestError> {
-        let mut request = Request::builder()
-            .uri(format!("{}{path}", self.base_url))
-            .header(ACCEPT, content_type);
+        let mut request = Request::builder().uri(format!("{}{path}", self.base_url));
         if method == Method::POST {
             request = request.header(CONTENT_TYPE, content_type);
         }
         if method == Method::POST && content_type == BINARY_CONTENT_TYPE {
-            // A validator of release 0.2.0 reads only the first `Accept`, and answers with results
-            // that refer to no table.
             let (name, once) = SLOT_PROOFS_ONCE_HEADER;
             request = request
                 .header(ACCEPT, RESULTS_CONTENT_TYPE)
                 .header(name, once);
+        } else {
+            request = request.header(ACCEPT, content_type);
         }
         let Sender {
             mut requests,

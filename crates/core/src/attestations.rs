@@ -1,4 +1,4 @@
-//! Attestations (R9): gathers `f + 1` signatures on an assertion, and signs those of peers.
+//! Attestations (R9): gathers the signatures that prove an assertion, and signs those of peers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,25 +18,50 @@ struct OwnRequest {
     scope: CheckScope,
     /// All signers belong to this one set.
     committee: Arc<Committee>,
+    threshold: usize,
     sent_ms: u64,
     timeout_ms: u64,
     signatures: BTreeMap<ValidatorIndex, Signature>,
 }
 
 impl OwnRequest {
-    /// Returns whether the request has `f + 1` signatures afterwards.
+    /// Returns whether the request has `threshold` signatures afterwards.
     fn add_signature(&mut self, signer: ValidatorIndex, signature: Signature) -> bool {
         if self.committee.has_validator(signer) {
             self.signatures.insert(signer, signature);
         }
-        self.signatures.len() > self.committee.get_max_faults()
+        self.signatures.len() >= self.threshold
+    }
+}
+
+struct QueuedAssertion {
+    assertion: Assertion,
+    deadline_ms: u64,
+    /// The latest end of its absences' attempts, if it has any.
+    end_ms: Option<u64>,
+}
+
+impl QueuedAssertion {
+    /// The requester may have finalized a slot a moment before this validator, whose check would
+    /// then fail. A quorum cannot spare its signature.
+    fn is_checkable(&self, context: &Context) -> bool {
+        match self.assertion {
+            Assertion::Outcomes { slot, .. } => slot <= context.chain.get_finalized(),
+            Assertion::Absences(_) => {
+                let next_start_ms = context.chain.state.get_next_start_ms();
+                // One that is further ahead is refused at once, so that it delays no later one.
+                let waiting_ms = next_start_ms..next_start_ms + ASSERTION_QUEUE_TIMEOUT_MS;
+                self.end_ms
+                    .is_none_or(|end_ms| !waiting_ms.contains(&end_ms))
+            }
+        }
     }
 }
 
 #[derive(Default)]
 struct Requester {
-    /// Assertions with their deadlines, oldest first.
-    queue: VecDeque<(Assertion, u64)>,
+    /// Oldest first.
+    queue: VecDeque<QueuedAssertion>,
     /// The fair queueing time at which its next check starts.
     virtual_time_ms: u64,
 }
@@ -52,7 +77,7 @@ pub(crate) struct Attestations {
     /// Each with the end of its retention. Their late attestations raise `latency_ms`.
     timed_out_requests: BTreeMap<Hash, (OwnRequest, u64)>,
     timeout_count: u64,
-    /// The time that recent requests needed for `f + 1` signatures.
+    /// The time that recent requests needed for their signatures.
     latency_ms: u64,
     /// By [`CheckScope`], so that a hung cold store delays only the checks that may read it.
     queues: [CheckQueue; CheckScope::ALL.len()],
@@ -95,6 +120,7 @@ impl Attestations {
         let request = OwnRequest {
             scope,
             committee: context.committee.clone(),
+            threshold: assertion.get_threshold(&context.committee),
             sent_ms: context.now.monotonic_ms,
             timeout_ms: timing::get_attestation_timeout_ms(self.latency_ms),
             signatures: BTreeMap::new(),
@@ -208,10 +234,17 @@ impl CheckQueue {
         if queue.len() == max_length {
             queue.pop_front();
         }
-        queue.push_back((
+        let end_ms = match &assertion {
+            Assertion::Absences(claims) => (claims.iter())
+                .filter_map(|claim| context.chain.state.find_end_ms(claim))
+                .max(),
+            Assertion::Outcomes { .. } => None,
+        };
+        queue.push_back(QueuedAssertion {
             assertion,
-            context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS,
-        ));
+            deadline_ms: context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS,
+            end_ms,
+        });
     }
 
     /// Ends the running check, and returns its requester.
@@ -239,13 +272,10 @@ impl CheckQueue {
             return;
         }
         self.requesters.retain(|_, requester| {
-            requester
-                .queue
-                .retain(|(_, deadline_ms)| *deadline_ms > now_ms);
+            requester.queue.retain(|queued| queued.deadline_ms > now_ms);
             !requester.queue.is_empty() || requester.virtual_time_ms > self.virtual_time_ms
         });
-        // The requester may have finalized a slot a moment before this validator.
-        let is_checkable = |(assertion, _): &(Assertion, u64)| !matches!(assertion, Assertion::Outcomes { slot, .. } if *slot > context.chain.get_finalized());
+        let is_checkable = |queued: &QueuedAssertion| queued.is_checkable(context);
         let waiting = (self.requesters.iter_mut())
             .filter(|(_, requester)| requester.queue.front().is_some_and(is_checkable));
         if let Some((&index, requester)) =
@@ -253,7 +283,7 @@ impl CheckQueue {
             && (outbox.timers)
                 .poll_deadline(Timer::Attestation, self.next_check_ms, context.now)
                 .is_ready()
-            && let Some((assertion, _)) = requester.queue.pop_front()
+            && let Some(QueuedAssertion { assertion, .. }) = requester.queue.pop_front()
         {
             self.virtual_time_ms = self.virtual_time_ms.max(requester.virtual_time_ms);
             self.running_check = Some(RunningCheck {

@@ -6,6 +6,7 @@ pub mod reconcile;
 pub mod statement;
 pub mod transfer;
 pub mod verify;
+mod verify_validators;
 
 use std::fmt::{Debug, Display};
 use std::path::PathBuf;
@@ -17,7 +18,8 @@ use clap::Args;
 use delmora_banking::amount::DecimalSeparator;
 use delmora_banking::input::InputOptions;
 use delmora_banking::network::{LOCAL_STATE_DIRECTORY, Network, get_default_state_directory};
-use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::range::Range;
+use delmora_banking::time::TimeMs;
 use delmora_client::ProofVerifier;
 use delmora_types::{Genesis, MemberId, Slot};
 
@@ -108,7 +110,7 @@ struct InputArguments {
     member: Option<u32>,
     /// The date of the transfer, or of a file without a date column: 2027-01-06 (UTC) or 2027-01-06T09:00:00+01:00.
     ///
-    /// Nothing is sent before it, and it fixes the deadline. With the same date, no row is ever paid twice.
+    /// Nothing is sent before it, and it fixes the deadline. Keep it in every repeat.
     #[arg(long)]
     date: Option<TimeMs>,
     /// The unique name of a file whose rows have no id, such as payroll-2027-01.

@@ -80,6 +80,7 @@ impl Verifier for KeyedHashVerifier {
                 .find_member(transfer.get_debtor_member())
                 .is_some_and(|debtor| {
                     !debtor.is_suspended
+                        && configuration.can_decode(transfer)
                         && match transfer.get_bundle() {
                             Some(bundle) => {
                                 bundle.signature
@@ -166,6 +167,12 @@ fn deal_keys(seed: u64, scenario: &Scenario) -> DealtNetwork {
         scenario.parameters.clone(),
         &validators,
         scenario.get_member_count(),
+    )
+    .and_then(
+        |network| match scenario.parameters.deduplication_window_ms {
+            Some(_) => network.with_protocol_version(scenario.protocol_version),
+            None => Ok(network),
+        },
     )
     .expect("scenario parameters are in range")
 }

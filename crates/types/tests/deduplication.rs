@@ -4,10 +4,13 @@ mod common;
 
 use Outcome::{Applied, Conflict, Duplicate, Early, Expired};
 use common::*;
+use delmora_execution::MemoryLedger;
 use delmora_types::api::{TransferResult, TransferStatus, Verdict};
 use delmora_types::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
+
+const PROTOCOL_VERSION: u32 = 3;
 
 const WINDOW_MS: u64 = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
 const START_MS: u64 = GENESIS_TIME_MS;
@@ -149,7 +152,7 @@ fn absence_certificate_proves_only_its_claim() {
     );
     assert_eq!(
         verify_result(&result, &transfers[2]),
-        Ok(Some(Verdict::Expired))
+        Ok(Some(Verdict::Expired { is_final: false }))
     );
     for other in [&transfers[1], &sign_payment(3, 1, START_MS + 1)] {
         assert_error_contains(verify_result(&result, other), "does not verify");
@@ -193,7 +196,12 @@ proptest! {
                     ..TransferResult::new(transfer.as_ref().get_key(), TransferStatus::Finalized)
                 };
                 match verify_result(&result, submitted).unwrap() {
-                    Some(Verdict::Finalized) => prop_assert!(transfer == submitted),
+                    Some(Verdict::Finalized) => {
+                        // I3: another attempt of this payment, unless it precedes this attempt's date.
+                        let date_ms = submitted.as_ref().get_expires_at_ms() - WINDOW_MS * 7 / 8;
+                        prop_assert!(transfer.as_ref().is_same_payment(submitted.as_ref()));
+                        prop_assert!(transfer == submitted || receipt.header.timestamp_ms >= date_ms);
+                    }
                     Some(Verdict::Duplicate) => {
                         prop_assert!(transfer.as_ref().is_same_payment(submitted.as_ref()));
                         prop_assert!(own_slots.is_empty());

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use delmora_types::api::TransferStatus;
 use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
 
 use super::answer::Answer;
@@ -33,7 +32,10 @@ pub(super) async fn attach_absences(
                 .await
                 .map(|certificates| {
                     for ((index, claim), certificate) in part.iter().zip(certificates) {
-                        answers[*index] = Answer::new(claim.key, TransferStatus::Expired);
+                        answers[*index] = Answer::from_absence(
+                            claim.key,
+                            claim.expires_at_ms == AbsenceClaim::WHOLE_ID,
+                        );
                         answers[*index].result.absence = Some(certificate);
                     }
                 });
@@ -73,9 +75,9 @@ async fn certify_absences(
     caller: &Caller,
     claims: Vec<AbsenceClaim>,
 ) -> Result<Vec<AbsenceCertificate>, ApiError> {
-    let tip = state.backend.get_chain_state();
+    let tip = state.reader.get_chain_state();
     let configuration = tip.get_configuration();
-    let byte_count = claims.len() * (configuration.get_max_faults() + 1) * SIGNATURE_BYTES;
+    let byte_count = claims.len() * configuration.get_quorum() * SIGNATURE_BYTES;
     caller
         .reservation
         .add_bytes(byte_count, Priority::Completion)?;
@@ -83,9 +85,7 @@ async fn certify_absences(
     // A peer signs only after it has finalized the slot that passed the deadline.
     let parameters = configuration.get_parameters();
     let margin_ms = 2 * parameters.slot_interval_ms;
-    let deadlines_ms = claims
-        .iter()
-        .filter_map(|claim| claim.get_deadline_ms(parameters));
+    let deadlines_ms = claims.iter().filter_map(|claim| tip.find_end_ms(claim));
     if deadlines_ms.max() >= tip.get_next_start_ms().checked_sub(margin_ms) {
         let next_slot = state.chain.wait_for_slot(tip.get_link().slot.next());
         let _ = tokio::time::timeout(Duration::from_millis(margin_ms), next_slot).await;
@@ -94,25 +94,25 @@ async fn certify_absences(
     let queries = Vec::from_iter(
         claims
             .iter()
-            .filter_map(|claim| tip.find_history_query(claim)),
+            .filter_map(|claim| tip.find_required_query(claim)),
     );
     let client = &caller.connection.client;
-    let (class, batcher) = match state.backend.can_answer_from_live_tables(&queries) {
+    let (class, batcher) = match state.reader.can_answer_from_live_tables(&queries) {
         true => (WorkClass::Attestation, &client.absence_requests),
         false => (
             WorkClass::HistoryAttestation,
             &client.history_absence_requests,
         ),
     };
-    let (backend, connection) = (state.backend.clone(), caller.connection.clone());
+    let (attester, connection) = (state.get_attester()?.clone(), caller.connection.clone());
     let process = move |requests: Vec<(Vec<AbsenceClaim>, _)>| {
-        let (backend, connection) = (backend.clone(), connection.clone());
+        let (attester, connection) = (attester.clone(), connection.clone());
         async move {
             let _permit = connection.jobs.acquire_permit(class).await?;
             let claims = Vec::from_iter(requests.iter().flat_map(|request| request.0.clone()));
-            let signatures = backend.request_attestations(Assertion::Absences(claims.clone()));
+            let signatures = attester.request_attestations(Assertion::Absences(claims.clone()));
             let signatures = signatures.await.map_err(|_| {
-                ApiError::service_unavailable("fewer than f + 1 validators attested the absence")
+                ApiError::service_unavailable("fewer validators than a quorum attested the absence")
             })?;
             let mut certificates = AbsenceCertificate::build_all(&claims, &signatures).into_iter();
             let take_part =

@@ -22,12 +22,6 @@ const QUERIES_PER_JOB: usize = 1000;
 /// The entry of an applied key, `None` if it was not applied, or why the history cannot tell.
 pub(super) type Finding = Result<Option<IndexEntry>, &'static str>;
 
-/// Returns whether `entry` can hide an earlier use of its id by a body with `deadline_ms`.
-pub(super) fn can_be_second_use(entry: &IndexEntry, deadline_ms: u64, window_ms: u64) -> bool {
-    entry.retain_until_ms > deadline_ms.saturating_add(window_ms)
-        && entry.retain_until_ms != IndexEntry::PERMANENT
-}
-
 pub(super) async fn search_index(
     state: &State,
     caller: &Caller,
@@ -37,12 +31,12 @@ pub(super) async fn search_index(
         return Ok(Vec::new());
     }
     if keys.len() <= MAX_INLINE_KEYS
-        && let Some(entries) = state.backend.find_cached_entries(&keys)
+        && let Some(entries) = state.reader.find_cached_entries(&keys)
     {
         return Ok(entries);
     }
-    let backend = state.backend.clone();
-    let result = caller.run_job(WorkClass::Index, move || backend.look_up_transfers(&keys));
+    let reader = state.reader.clone();
+    let result = caller.run_job(WorkClass::Index, move || reader.look_up_transfers(&keys));
     (result.await?).map_err(|cause| ApiError::storage_failure("read the transfer index", cause))
 }
 
@@ -84,7 +78,7 @@ pub(super) async fn search_history(
     Ok(findings)
 }
 
-async fn read_history(
+pub(super) async fn read_history(
     state: &State,
     caller: &Caller,
     queries: &[HistoryQuery],
@@ -92,13 +86,13 @@ async fn read_history(
 ) -> Result<Vec<Finding>, ApiError> {
     let mut findings = Vec::with_capacity(queries.len());
     for part in queries.chunks(QUERIES_PER_JOB) {
-        let (backend, job_queries) = (state.backend.clone(), part.to_vec());
+        let (reader, job_queries) = (state.reader.clone(), part.to_vec());
         // A hung cold store can hold every permit of the history.
-        let class = match backend.can_answer_from_live_tables(part) {
+        let class = match reader.can_answer_from_live_tables(part) {
             true => WorkClass::Index,
             false => WorkClass::History,
         };
-        let job = caller.run_job(class, move || backend.look_up_history(&job_queries));
+        let job = caller.run_job(class, move || reader.look_up_history(&job_queries));
         let max_duration = HISTORY_TIMEOUT + HISTORY_TIMEOUT_PER_KEY * part.len() as u32;
         let timer = async {
             sleep(max_duration).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use delmora_api::{Api, Backend, Config, Limits, Server, TlsConfig};
+use delmora_api::{Api, ChainReader, Config, HealthReporter, Limits, Server, TlsConfig};
 use delmora_types::api::{
     BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SubmitRequest,
     SubmitResponse, TransferResult, TransferStatus,
@@ -46,6 +46,14 @@ impl Fixture {
     /// Starts a ready server with the default limits and an empty chain.
     pub async fn start() -> Arc<Self> {
         Self::start_with_limits(Limits::default()).await
+    }
+
+    pub async fn start_version_3() -> Arc<Self> {
+        let network = Arc::into_inner(MemoryBackend::default().network).unwrap();
+        let backend = MemoryBackend::from_network(network.with_protocol_version(3).unwrap());
+        let fixture = Self::start_unready(backend.into(), Limits::default(), None).await;
+        fixture.api.set_ready();
+        fixture
     }
 
     pub async fn start_with_limits(limits: Limits) -> Arc<Self> {
@@ -194,7 +202,7 @@ impl Fixture {
     /// Releases the quota of the held transfers that `block` decides, as the core does.
     pub fn release_decided(&self, block: &FinalizedBlock) {
         let decided: HashSet<_> = (block.iter_outcomes())
-            .filter(|(_, outcome)| *outcome == Outcome::Applied || outcome.is_repeat())
+            .filter(|(_, outcome)| !matches!(outcome, Outcome::Early | Outcome::Expired))
             .map(|(transfer, _)| transfer.get_body())
             .collect();
         let is_decided = |held: &mut Transfer| decided.contains(held.as_ref().get_body());

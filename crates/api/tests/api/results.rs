@@ -7,10 +7,12 @@ use delmora_types::api::TransferStatus::{
     Conflict, Expired, Finalized, Overloaded, Pending, Unknown,
 };
 use delmora_types::api::{
-    BINARY_CONTENT_TYPE, LookupRequest, PartialResponse, PeerStatus, RESULTS_CONTENT_TYPE,
-    SLOT_PROOFS_ONCE_HEADER, SealSchedule, Status, SubmitRequest, SubmitResponse,
+    LookupRequest, PartialResponse, PeerStatus, RESULTS_CONTENT_TYPE, SLOT_PROOFS_ONCE_HEADER,
+    SealSchedule, Status, SubmitRequest, SubmitResponse,
 };
 use delmora_types::{Outcome, Slot, SlotProof, Transfer, TransferBody, ValidatorIndex};
+
+use delmora_types::clock::get_unix_time_ms;
 
 use crate::fixture::*;
 
@@ -229,40 +231,30 @@ async fn the_status_omits_peers_on_request() {
 }
 
 #[tokio::test]
-async fn the_finality_histogram_counts_requests_that_time_out_or_are_cancelled() {
+async fn finality_is_measured_from_the_first_admission() {
     let fixture = Fixture::start().await;
-    let transfers = fixture.sign_transfers(0, 0..2);
-    fixture.submit_now(&transfers[..1]).await;
-    assert_eq!(fixture.get_metric("finality_seconds_count"), Some(0));
-    fixture.start_submit(&transfers[..1], 1).await.unwrap();
-    assert_eq!(fixture.get_metric("finality_seconds_count"), Some(1));
-    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
-    fixture.wait_for_submitted(2).await;
-    fixture.submit_now(&transfers).await;
-    waiting.abort();
-    fixture.wait_for_metric("finality_seconds_count", 2).await;
-}
-
-#[tokio::test]
-async fn a_request_for_the_results_of_release_0_2_0_is_refused_before_admission() {
-    let fixture = Fixture::start().await;
-    let transfers = fixture.sign_transfers(0, 0..3);
-    let keys = vec![transfers[0].as_ref().get_key()];
-    for (path, body) in [
-        ("/v1/transfers?timeout_ms=0", encode_submission(&transfers)),
-        ("/v1/lookups", LookupRequest { keys }.encode()),
-    ] {
-        let request = (fixture.build_post(path).body(body))
-            .header("content-type", BINARY_CONTENT_TYPE)
-            .header("accept", BINARY_CONTENT_TYPE);
-        let problem = expect_problem(request.send().await.unwrap(), 406, Some("Accept")).await;
-        assert!(problem.detail.contains(RESULTS_CONTENT_TYPE));
+    // Stamped ahead, so that the later slots have not started and add no latency of their own.
+    (0..=WINDOW).for_each(|_| drop(fixture.finalize_late(&[], get_unix_time_ms())));
+    let transfers = [fixture.sign_body(&delmora_types::TransferBody {
+        expires_at_ms: get_unix_time_ms() + 2 * GENESIS_TIME_MS,
+        ..build_body(0, 1)
+    })];
+    for _ in 0..4 {
+        fixture.start_submit(&transfers, 100).await.unwrap();
     }
-    let response = fixture.get_binary(&build_lookup_path(&transfers[0])).await;
-    expect_problem(response, 406, Some("Accept")).await;
-    assert_eq!(
-        (fixture.get_verified_count(), fixture.get_submitted()),
-        (0, vec![])
+    let slot = fixture
+        .finalize_late(&transfers, get_unix_time_ms())
+        .link
+        .slot;
+    let counts = ["0.3", "+Inf"]
+        .map(|bound| fixture.get_metric(&format!("finality_seconds_bucket{{le=\"{bound}\"}}")));
+    assert_eq!(counts, [Some(0), Some(1)]);
+    let path = format!("/v1/block-summaries?from={slot}&to={slot}");
+    let summary: delmora_types::api::BlockSummary =
+        fixture.get_path(&path).await.json().await.unwrap();
+    assert!(
+        (400..60_000).contains(&summary.finality_ms.unwrap()),
+        "{summary:?}"
     );
 }
 

@@ -43,7 +43,8 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
         } => configuration
             .find_validator(*index)
             .is_none_or(|validator| validator.region == *region && validator.address == *address),
-        Operation::CancelValidatorChange => true,
+        // Neither is part of a configuration.
+        Operation::CancelValidatorChange | Operation::SetIdLimits { .. } => true,
         Operation::SetMaxBlockBytes { max_block_bytes } => {
             parameters.max_block_bytes as u64 == *max_block_bytes
         }
@@ -115,10 +116,13 @@ pub(super) fn find_activations(
         .iter()
         .enumerate()
         .filter_map(|(index, operation)| {
-            let is_lasting = *operation != Operation::CancelValidatorChange
-                && !operations[index + 1..]
-                    .iter()
-                    .any(|later| is_overridden(operation, later));
+            // No configuration shows these two, so `is_reflected` would hold before their execution.
+            let is_lasting = !matches!(
+                operation,
+                Operation::CancelValidatorChange | Operation::SetIdLimits { .. }
+            ) && !operations[index + 1..]
+                .iter()
+                .any(|later| is_overridden(operation, later));
             is_lasting.then_some(operation)
         });
     let (set_operations, other_operations): (Vec<_>, _) =

@@ -1,7 +1,6 @@
 //! No listed validator holds a read or a stream.
 
 use delmora_client::Lookup;
-use delmora_client::mock::Behavior;
 use delmora_types::Slot;
 use tokio::time::timeout;
 
@@ -114,7 +113,7 @@ async fn a_lookup_of_a_past_deadline_waits_for_the_only_current_validator() {
         network.set_behavior(1, Behavior::Honest);
     };
     let (lookup, ()) = tokio::join!(client.look_up_transfer(&expired), answer_late);
-    assert_eq!(lookup, Ok(Lookup::Expired));
+    assert_eq!(lookup, Ok(Lookup::Expired { is_final: false }));
 }
 
 /// Returns a client that lists a lagging validator, and a current one that exceeds the first timeout.
@@ -145,20 +144,14 @@ async fn a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator() {
     });
     let renewal = [sign_body(&network, &bodies[1])];
     // This falls after the lookup of `expired`, and before the end of the wait for slots.
-    let finalize_renewal = async {
-        tokio::time::sleep(Duration::from_secs(12)).await;
-        network.finalize_transfers(&renewal).await;
-    };
-    let keys = expired.each_ref();
-    let lookups = tokio::join!(client.check_transfers(&keys), finalize_renewal)
-        .0
-        .unwrap();
+    network.finalize_transfers(&renewal).await;
+    let lookups = client.check_transfers(&expired.each_ref()).await.unwrap();
     assert!(
         matches!(
             lookups[..],
             [
-                Lookup::Expired,
-                Lookup::Finalized { .. } | Lookup::OtherUse { .. }
+                Lookup::Expired { is_final: false },
+                Lookup::Finalized { .. }
             ]
         ),
         "{lookups:?}"

@@ -17,9 +17,14 @@ pub(super) fn iter_body_ids(batch: &Batch) -> impl Iterator<Item = BodyId> {
 /// Returns whether another copy of a body with `outcome` would change nothing.
 pub(super) fn is_decisive(outcome: Outcome) -> bool {
     match outcome {
-        Outcome::Applied | Outcome::Duplicate | Outcome::Conflict => true,
-        Outcome::Early | Outcome::Expired => false,
+        Outcome::Applied | Outcome::Marked | Outcome::Duplicate | Outcome::Conflict => true,
+        Outcome::Early | Outcome::Expired | Outcome::OverQuota | Outcome::Unmigrated => false,
     }
+}
+
+/// Returns whether `outcome` ends a submission without using its id. The same body can succeed later.
+pub(super) fn is_refusal(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated)
 }
 
 /// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.

@@ -9,7 +9,8 @@ use delmora_core::{
     Action, Config, Ingress, Input, Message, Now, Record, Rejection, Replica, Restorer, Setup,
     StopReason, SyncId, VoteRouting,
 };
-use delmora_types::{Manifest, MemoryLedger, Slot, ValidatorIndex};
+use delmora_execution::MemoryLedger;
+use delmora_types::{Manifest, Slot, ValidatorIndex};
 
 use crate::peers::*;
 
@@ -52,6 +53,7 @@ impl Harness {
                 ..Config::default()
             },
             nonce,
+            runtime_record: None,
         };
         let ingress = Ingress::new(&setup);
         let mut restorer = Restorer::new(

@@ -32,7 +32,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .export
         .run_export([STATEMENT_OUTPUT, CSV_STATEMENT_OUTPUT], async |mut range, format, writer| {
             if !range.follow && range.from_slot.is_none() && range.from_time.is_none() {
-                network.start_client()?.wait_for_upgrade_proof().await?;
+                network.start_client()?.fetch_configuration().await?;
             }
             if let Some(slot) = find_default_first_slot(&network.get_configuration(), range) {
                 print_diagnostic!("the statement starts at slot {slot}, the first of protocol version 2; earlier transfers are only in `delmora blocks`");

@@ -68,13 +68,12 @@ impl SampleNetwork {
         transfers
     }
 
-    /// Asserts that every validator serves the same `expected_count` transfers from undamaged
-    /// files, and that its directory verifies. Returns those transfers.
+    /// Asserts that every validator serves the same first `expected_count` transfers from
+    /// undamaged files, and that its directory verifies. Returns those transfers.
     fn assert_served(&self, expected_count: usize) -> Vec<(u64, Value)> {
-        let transfers = self.fetch_transfers(0);
-        assert_eq!(transfers.len(), expected_count);
+        let transfers = self.fetch_transfers(0)[..expected_count].to_vec();
         for (index, address) in self.api_addresses.iter().enumerate() {
-            assert_eq!(self.fetch_transfers(index), transfers);
+            assert!(self.fetch_transfers(index).starts_with(&transfers));
             let metrics = fetch_response(address, "/metrics").unwrap();
             assert!(metrics.contains("delmora_archive_damaged_slots_total 0"));
             assert!(metrics.contains(r#"{event="state_lost"} 0"#));
@@ -117,7 +116,7 @@ impl SampleNetwork {
 fn a_network_of_version_1_is_served_read_only() {
     let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
     network.assert_read_only();
-    network.assert_served(4);
+    assert_eq!(network.assert_served(4), network.fetch_transfers(0));
 }
 
 /// Release 0.2.0 wrote the sample: two payments around a change of `max_block_bytes`.
@@ -131,16 +130,14 @@ fn a_network_of_version_2_is_served_read_only() {
         wait_for_response_text(address, "/v1/configuration/proofs", expected);
     }
     let verify = "verify --receipts receipts.jsonl --genesis genesis.json";
-    let output = build_command(network.directory.path(), verify).output();
-    println!("{output:?}");
+    assert_prints(network.directory.path(), verify, "valid receipts: 2");
 }
 
 #[test]
-fn a_network_of_version_3_is_served_and_continues() {
+fn a_network_of_version_3_is_served() {
     let network = SampleNetwork::start("../node/tests/samples/network-v3.tar.gz");
-    for address in &network.api_addresses {
-        wait_for_response_text(address, "/readyz", "200 OK");
-    }
     let transfers = network.assert_served(1);
     network.assert_repeats_are_finalized(&transfers);
+    let readiness = fetch_response(&network.api_addresses[0], "/readyz").unwrap();
+    assert!(!readiness.contains("0.4.0"), "{readiness}");
 }

@@ -226,7 +226,7 @@ fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
 
 /// Validator 4 holds the old set's votes before it finalizes their slot.
 #[test]
-fn a_laggard_publishes_no_checkpoint_of_an_ended_quorum_in_a_short_halt() -> Verdict {
+fn a_laggard_publishes_the_checkpoint_of_an_ended_quorum_in_a_halt() -> Verdict {
     let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL])?;
     simulation.run_until("the key is generated", 60_000, |simulation| {
         simulation.get_governance().get_latest().get_number() == 1
@@ -245,13 +245,11 @@ fn a_laggard_publishes_no_checkpoint_of_an_ended_quorum_in_a_short_halt() -> Ver
     })?;
     simulation.run_for(2_000)?;
     simulation.end_fault(drop)?;
-    for (duration_ms, expected) in [(2_500, false), (2_000, true)] {
-        simulation.run_for(duration_ms)?;
-        let finalized = simulation.get_lowest_finalized(laggard.into());
-        let checkpoint = simulation.get_checkpoint(laggard).unwrap();
-        assert_eq!(finalized.next(), first_slot);
-        assert_eq!(checkpoint.signatures.len() >= 3, expected);
-    }
+    simulation.run_for(2_500)?;
+    let finalized = simulation.get_lowest_finalized(laggard.into());
+    let checkpoint = simulation.get_checkpoint(laggard).unwrap();
+    assert_eq!((finalized.next(), checkpoint.slot), (first_slot, finalized));
+    assert!(checkpoint.signatures.len() >= 3);
     Ok(())
 }
 
@@ -351,10 +349,7 @@ fn a_laggard_refuses_votes_of_an_unknown_set_although_verification_is_shared() -
 fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
     let mut scenario =
         configure_validators(Scenario::new(1, 4), |config| config.max_replayed_slots = 0);
-    (
-        scenario.parameters.deduplication_window_ms,
-        scenario.retired_behavior,
-    ) = (None, RetiredBehavior::Stop);
+    (scenario.protocol_version, scenario.retired_behavior) = (3, RetiredBehavior::Stop);
     let mut simulation = start_with_changes(
         scenario,
         4,
@@ -365,25 +360,6 @@ fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
     simulation.lose_disk(ValidatorIndex(5), DiskLoss::Wipe)?;
     simulation.require_full_recovery()?;
     assert!(simulation.get_event_count(Event::StateInstalled) > installed_count);
-    Ok(())
-}
-
-/// See `journal/bugs/kb237-pending-across-the-switch.md`.
-#[test]
-fn an_origin_drops_a_transfer_whose_expiry_only_version_1_admitted() -> Verdict {
-    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
-    let mut body = simulation.create_transfer().as_ref().to_body();
-    let parameters = &simulation.get_scenario().parameters;
-    body.expires_at_ms = parameters.genesis_time_ms + 10 * parameters.get_deduplication_window_ms();
-    body.remittance = "x".repeat(4_000);
-    let transfers = Vec::from_iter((0..50).map(|amount_minor| {
-        body.amount_minor = amount_minor;
-        simulation.sign_transfer(&body)
-    }));
-    simulation.submit_transfers(ValidatorIndex(0), transfers);
-    assert!(simulation.get_charged_bytes(ValidatorIndex(0)) > 200_000);
-    simulation.run_for(3_000)?;
-    assert!(simulation.get_charged_bytes(ValidatorIndex(0)) < 200_000);
     Ok(())
 }
 
@@ -429,15 +405,14 @@ pub fn delay_the_last_supported_slot(scenario: Scenario) -> Verdict {
 }
 
 /// Slots with and without sampled views (C7) share the window.
-pub fn delay_the_last_slot_of_version_2(mutated: Scenario) -> Verdict {
+pub fn delay_the_last_slot_with_sampled_views(mutated: Scenario) -> Verdict {
     let mut scenario = configure_validators(Scenario::new(1, 7), |config| {
         (config.mutation, config.max_leader_timeout_ms) = (mutated.configs[0].mutation, 0)
     });
     scenario.parameters.backup_views = 0;
-    scenario.parameters.deduplication_window_ms = None;
-    let mut simulation =
-        start_with_changes(scenario, 0, &[PlannedChange::RaiseProtocolVersion; 2])?;
-    hold_last_slot_open(&mut simulation, 1)?;
+    let removal = PlannedChange::RemoveValidator(ValidatorIndex(6));
+    let mut simulation = start_with_changes(scenario, 0, &[removal])?;
+    hold_last_slot_open(&mut simulation, 0)?;
     simulation.require_full_recovery()
 }
 

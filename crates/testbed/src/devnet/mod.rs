@@ -1,6 +1,7 @@
 //! `delmora devnet`: a local network that runs until it receives a signal.
 
 mod demo;
+mod resume;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_types::file::{FileMode, FormatVersion, create_json};
-use delmora_types::{Genesis, MemberKey, print_diagnostic};
+use delmora_types::{DEFAULT_PERMANENT_ID_QUOTA, Genesis, MemberKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
@@ -36,8 +37,10 @@ pub struct DevnetOptions {
     pub member_count: Option<u32>,
     /// Number of backup leader views.
     pub backup_views: Option<u32>,
-    /// How long validators remember an applied id.
+    /// The period in which a dated id is valid.
     pub deduplication_window_ms: Option<u64>,
+    /// The number of permanent ids that each member may use.
+    pub permanent_id_quota: Option<u64>,
     /// The first of `2 * validator_count` ports. By default free ports are selected.
     pub base_port: Option<u16>,
     /// Whether links have the reference delays.
@@ -99,6 +102,11 @@ fn resolve_validator_count(options: &DevnetOptions, directory: &Path) -> Result<
                 .deduplication_window_ms
                 .unwrap_or(0) as usize,
         ),
+        (
+            "--permanent-id-quota",
+            options.permanent_id_quota.map(|quota| quota as usize),
+            (genesis.get_parameters().permanent_id_quota).unwrap_or(DEFAULT_PERMANENT_ID_QUOTA) as usize,
+        ),
     ] {
         let requested = requested.unwrap_or(existing);
         ensure!(
@@ -142,7 +150,11 @@ async fn supervise_network(
     directory: &Path,
     has_demo: bool,
 ) -> Result<()> {
-    network.wait_until_ready().await?;
+    let resumption = resume::resume_validators(network);
+    tokio::select! {
+        result = network.wait_until_ready() => result?,
+        result = resumption => result?,
+    }
     write_devnet_file(network, directory)?;
     print_diagnostic!(
         "{} validators are ready; validator 0 serves {}\n{} lists all of them. Press Ctrl-C to stop.",
@@ -185,6 +197,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         parameters: ChainParameters {
             backup_views: options.backup_views,
             deduplication_window_ms: options.deduplication_window_ms,
+            permanent_id_quota: options.permanent_id_quota,
             ..ChainParameters::default()
         },
         validator_config: options.validator_config,

@@ -189,12 +189,16 @@ pub enum Verdict {
     Refused,
     /// The client has no definite answer. The transfer may still take effect.
     Unknown,
-    /// The client found the transfer invalid, which is wrong for generated load.
+    /// The client found the transfer invalid or cancelled, which is wrong for generated load.
     Denied,
     /// The client verified that another body with its id took effect.
     Conflict,
     /// The client verified that its deadline passed without an effect.
     Expired,
+    /// The client verified that no body with its dated id ever takes effect.
+    IdExpired,
+    /// Its member has no quota for the id, or has not migrated. The transfer may still take effect.
+    IdRefused,
 }
 
 /// Consecutive transfers of one bank that completed in the same millisecond with the same verdict.

@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use delmora_types::Genesis;
+use delmora_types::{DEFAULT_PERMANENT_ID_QUOTA, Genesis};
 use serde::Deserialize;
 
 use super::fault::{Fault, Peers, ScheduledFault};
 use super::{PlannedChange, PlannedSurge, selector};
 use crate::deployment::{ChainParameters, validate_validator_count};
-use crate::workload::{LoadPlan, Surge, Workload};
+use crate::workload::{IdFormat, LoadPlan, Surge, Workload};
 
 macro_rules! embed_scenarios {
     ($($name:literal),* $(,)?) => {
@@ -164,6 +164,22 @@ impl Scenario {
             ),
             surges: self.list_surges(),
             banks,
+        }
+    }
+
+    /// Returns `parameters`. Unless they state a quota, it is at least twice the expected number
+    /// of permanent ids of the largest bank.
+    pub fn get_chain_parameters(&self) -> ChainParameters {
+        let surges = self.list_surges();
+        let extra_ms: f64 = surges.iter().map(Surge::get_extra_load_ms).sum();
+        let load_s = (self.warmup_s + self.duration_s) as f64 + extra_ms / 1e3;
+        let max_rate = self.load.list_bank_rates().into_iter().fold(0.0, f64::max);
+        let quota = (2.0 * max_rate * load_s) as u64;
+        let is_raised =
+            self.load.id_format == IdFormat::Random && quota > DEFAULT_PERMANENT_ID_QUOTA;
+        ChainParameters {
+            permanent_id_quota: (self.parameters.permanent_id_quota).or(is_raised.then_some(quota)),
+            ..self.parameters
         }
     }
 
@@ -328,5 +344,19 @@ mod tests {
             (schedule[1].effect, &schedule[1].validators),
             (Effect::Cut, &vec![0])
         );
+    }
+
+    #[test]
+    fn the_quota_covers_a_load_of_random_ids() {
+        let mut scenario = Scenario::default();
+        let get_quota = |scenario: &Scenario| scenario.get_chain_parameters().permanent_id_quota;
+        assert_eq!(get_quota(&scenario), None);
+        (scenario.warmup_s, scenario.duration_s) = (0, 1000);
+        scenario.load.bulk_rate = 80_000.0;
+        assert_eq!(get_quota(&scenario), Some(160_000_000));
+        scenario.load.id_format = IdFormat::UuidV7;
+        assert_eq!(get_quota(&scenario), None);
+        scenario.parameters.permanent_id_quota = Some(8);
+        assert_eq!(get_quota(&scenario), Some(8));
     }
 }

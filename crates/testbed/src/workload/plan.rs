@@ -1,7 +1,6 @@
 //! The offered load: rates, bank shares, transfer sizes and the deterministic arrival schedule.
 
 use anyhow::{Result, ensure};
-use delmora_client::failover::FailoverStrategy;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -22,9 +21,9 @@ const MAX_RUN_MS: u64 = 24 * 3_600_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum IdFormat {
-    /// UUIDv7: ordered by time, as the clients generate them.
+    /// UUIDv7: dated ids, as the clients generate them.
     UuidV7,
-    /// UUIDv4: uniformly distributed, the worst case for the transfer index.
+    /// UUIDv4: permanent ids, uniformly distributed, the worst case for the transfer index.
     #[default]
     Random,
 }
@@ -64,8 +63,6 @@ pub struct Workload {
     pub shared_home: Option<SharedHome>,
     /// Number of validators that each bank knows.
     pub known_validators: usize,
-    /// How the banks' clients handle the onset of a failure.
-    pub failover_strategy: FailoverStrategy,
     /// After each such period without a result, the bank itself sends a transfer to one more of its validators.
     pub resend_after_ms: Option<u64>,
     /// At this interval, each bank looks up transfers that have been without a result for as long.
@@ -102,7 +99,6 @@ impl Default for Workload {
             shared_home: None,
             follow_statements: false,
             known_validators: 3,
-            failover_strategy: FailoverStrategy::default(),
             resend_after_ms: None,
             poll_interval_ms: None,
             conflict_percent: 0.0,

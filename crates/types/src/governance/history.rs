@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ConfigurationProof;
 use crate::api::EvidenceVerifier;
+use crate::attestation::verify_attestations;
 use crate::error::ensure;
 use crate::{
     AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, ExecutionProof,
@@ -152,19 +153,37 @@ impl ConfigurationHistory {
         })
     }
 
+    /// Returns the signatures of `proof` that are void once their set has ended (G7), or `None` if a
+    /// quorum has signed its outcomes, so that it verifies for ever.
+    pub fn find_minority_signatures<'a>(&self, proof: &'a SlotProof) -> Option<&'a SignatureSet> {
+        let signed_slot = match &proof.execution {
+            ExecutionProof::Votes { .. } => proof.header.slot,
+            ExecutionProof::Chain { proof, .. } => proof.get_signed_slot(),
+            ExecutionProof::Attestation { signatures, .. } => return Some(signatures),
+        };
+        let quorum = self.get_signers(signed_slot).0.get_quorum();
+        (proof.get_minority_signatures()).filter(|signatures| signatures.len() < quorum)
+    }
+
     /// G7, for a proof whose signatures are valid. `minority_signatures` is `None` if it has a quorum.
     pub fn check_signers(&self, minority_signatures: Option<&SignatureSet>) -> Result<()> {
         self.check_trusted_number()?;
         let number = (self.pinned_number).unwrap_or(self.get_latest().get_number());
-        let count = (self.verifiers)
-            .partition_point(|verifier| verifier.get_configuration().get_number() <= number);
-        let mut sets = self.verifiers[count - 1..].iter();
+        let mut sets = self.iter_trusted_sets();
         minority_signatures
             .is_none_or(|signatures| {
-                sets.any(|verifier| verifier.get_configuration().has_honest_signer(signatures))
+                sets.any(|configuration| configuration.has_honest_signer(signatures))
             })
             .then_some(())
             .ok_or(Error::EndedSet { number })
+    }
+
+    /// Iterates over the pinned configuration and the later ones, or else over the latest.
+    fn iter_trusted_sets(&self) -> impl Iterator<Item = &Configuration> {
+        let number = (self.pinned_number).unwrap_or(self.get_latest().get_number());
+        let count = (self.verifiers)
+            .partition_point(|verifier| verifier.get_configuration().get_number() <= number);
+        (self.verifiers[count - 1..].iter()).map(GenesisVerifier::get_configuration)
     }
 
     /// See [`FinalizedBlock::verify`].
@@ -215,15 +234,16 @@ impl EvidenceVerifier for ConfigurationHistory {
         } else {
             proof.verify_with_signers(|slot| self.get_signers(slot))?;
         }
-        match &proof.execution {
-            ExecutionProof::Chain { proof, .. } => self.check_chain_signers(proof),
-            _ => self.check_signers(proof.get_minority_signatures()),
-        }
+        self.check_signers(self.find_minority_signatures(proof))
     }
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
         let (configuration, verifier) = self.find_attesters(&certificate.signatures);
-        certificate.verify(claim, configuration, verifier)?;
-        self.check_signers(Some(&certificate.signatures))
+        let digest = certificate.compute_digest(claim);
+        verify_attestations(&digest, &certificate.signatures, configuration, verifier)?;
+        self.check_signers(Some(&certificate.signatures))?;
+        let has_quorum = |set| certificate.check_quorum(set).is_ok();
+        let set = self.iter_trusted_sets().find(|set| has_quorum(set));
+        certificate.check_quorum(set.unwrap_or(self.get_latest()))
     }
 }
