@@ -526,6 +526,10 @@ fn a_verified_refusal_must_be_true_and_stay_true() {
         (Verdict::Conflict, 350, &[conflicting, original], &["P6"]),
         (Verdict::Expired, 60_250, &[], &[]),
         (Verdict::Expired, 60_250, &[original], &["P6"]),
+        (Verdict::Expired, 60_250, &[conflicting], &[]),
+        (Verdict::IdExpired, 60_250, &[], &[]),
+        (Verdict::IdExpired, 60_250, &[conflicting], &["P6"]),
+        (Verdict::IdRefused, 0, &[original], &[]),
         (Verdict::Expired, 350, &[], &["P6"]),
         (Verdict::Finalized(9), 350, &[conflicting], &["P5"]),
     ] {
@@ -553,6 +557,7 @@ fn a_sent_transfer_that_an_idle_chain_lacks_breaks_p5_until_it_expires() {
         (Verdict::Unknown, 10, 20_000, &[]),
         (Verdict::Unknown, 40, 61_000, &[]),
         (Verdict::Refused, 40, 20_000, &[]),
+        (Verdict::IdRefused, 40, 20_000, &[]),
     ] {
         assert_broken_promises(expected, |history| {
             refuse_first_transfers(history, verdict, 0);

@@ -50,7 +50,20 @@ impl SampleNetwork {
             directory,
         };
         for address in &network.api_addresses {
-            wait_for_response_text(address, "/v1/blocks/1", "200 OK");
+            wait_until("the validator serves blocks", || {
+                // A chain that still runs needs an operator to confirm the time since its last block.
+                let readiness = fetch_response(address, "/readyz")?;
+                if let Some(command) = readiness
+                    .split('`')
+                    .find(|text| text.starts_with("delmora resume"))
+                {
+                    let arguments = command.trim_start_matches("delmora ");
+                    build_command(network.directory.path(), arguments)
+                        .output()
+                        .unwrap();
+                }
+                fetch_response(address, "/v1/blocks/1")?.find("200 OK")
+            });
         }
         network
     }

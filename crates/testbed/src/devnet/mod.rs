@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_types::file::{FileMode, FormatVersion, create_json};
-use delmora_types::{DEFAULT_PERMANENT_ID_QUOTA, Genesis, MemberKey, print_diagnostic};
+use delmora_types::{Genesis, IdLimits, MemberKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
@@ -105,7 +105,8 @@ fn resolve_validator_count(options: &DevnetOptions, directory: &Path) -> Result<
         (
             "--permanent-id-quota",
             options.permanent_id_quota.map(|quota| quota as usize),
-            (genesis.get_parameters().permanent_id_quota).unwrap_or(DEFAULT_PERMANENT_ID_QUOTA) as usize,
+            (genesis.get_parameters().permanent_id_quota).unwrap_or(IdLimits::DEFAULT.quota)
+                as usize,
         ),
     ] {
         let requested = requested.unwrap_or(existing);

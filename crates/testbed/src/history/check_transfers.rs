@@ -236,10 +236,9 @@ impl BankLedger {
         findings: &mut Findings,
     ) {
         let mut is_sent = vec![true; self.effects.len()];
-        for completion in completions
-            .iter()
-            .filter(|completion| matches!(completion.verdict, Verdict::Refused | Verdict::IdRefused))
-        {
+        for completion in completions.iter().filter(|completion| {
+            matches!(completion.verdict, Verdict::Refused | Verdict::IdRefused)
+        }) {
             let refused = is_sent.iter_mut().skip(completion.first_sequence as usize);
             refused
                 .take(completion.transfer_count as usize)

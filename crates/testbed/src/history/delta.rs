@@ -58,7 +58,10 @@ impl DeltaCoder {
                 }
                 if matches!(
                     range.verdict,
-                    Verdict::Finalized(_) | Verdict::Conflict | Verdict::Expired | Verdict::IdExpired
+                    Verdict::Finalized(_)
+                        | Verdict::Conflict
+                        | Verdict::Expired
+                        | Verdict::IdExpired
                 ) {
                     self.transform_field(("elapsed_ms", 0), &mut range.elapsed_ms, 0);
                 }

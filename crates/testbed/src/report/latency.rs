@@ -110,7 +110,9 @@ impl LatencyTable {
                     }
                 }
                 Verdict::Refused => self.refused_count += u64::from(completion.transfer_count),
-                Verdict::Expired | Verdict::IdExpired => self.expired_count += u64::from(completion.transfer_count),
+                Verdict::Expired | Verdict::IdExpired => {
+                    self.expired_count += u64::from(completion.transfer_count)
+                }
                 Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {}
             }
         }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use delmora_types::{DEFAULT_PERMANENT_ID_QUOTA, Genesis};
+use delmora_types::{Genesis, IdLimits};
 use serde::Deserialize;
 
 use super::fault::{Fault, Peers, ScheduledFault};
@@ -175,8 +175,7 @@ impl Scenario {
         let load_s = (self.warmup_s + self.duration_s) as f64 + extra_ms / 1e3;
         let max_rate = self.load.list_bank_rates().into_iter().fold(0.0, f64::max);
         let quota = (2.0 * max_rate * load_s) as u64;
-        let is_raised =
-            self.load.id_format == IdFormat::Random && quota > DEFAULT_PERMANENT_ID_QUOTA;
+        let is_raised = self.load.id_format == IdFormat::Random && quota > IdLimits::DEFAULT.quota;
         ChainParameters {
             permanent_id_quota: (self.parameters.permanent_id_quota).or(is_raised.then_some(quota)),
             ..self.parameters
