@@ -147,7 +147,7 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
         validator_count: scenario.validators,
         joining_count: scenario.list_replacements()?.len(),
         member_count: scenario.get_member_count(),
-        parameters: scenario.parameters,
+        parameters: scenario.get_chain_parameters(),
         validator_config: scenario.validator_config.clone(),
         base_port: None,
         has_delays: true,

@@ -201,10 +201,13 @@ impl BankLedger {
                 (Verdict::Refused | Verdict::Conflict | Verdict::Expired, Some(_)) => {
                     ("P6", "transfers took effect despite a definite refusal")
                 }
+                (Verdict::IdExpired, _) if effect.is_some() => {
+                    ("P6", "ids took effect despite a final expiry")
+                }
                 (Verdict::Conflict, None) if effect.is_none() => {
                     ("P6", "conflicts have no applied body with their id")
                 }
-                (Verdict::Expired, None)
+                (Verdict::Expired | Verdict::IdExpired, None)
                     if self.deadlines_ms.get(sequence as usize)
                         > Some(&(completion.elapsed_ms + MAX_CLOCK_LEAD_MS)) =>
                 {
@@ -225,7 +228,7 @@ impl BankLedger {
         }
     }
 
-    /// Requires that every transfer that was sent has taken effect, or was past its deadline at `end_ms`.
+    /// Requires that every transfer that was not refused has taken effect, or was past its deadline at `end_ms`.
     fn find_lost_transfers(
         &self,
         completions: &[&Completion],
@@ -233,10 +236,9 @@ impl BankLedger {
         findings: &mut Findings,
     ) {
         let mut is_sent = vec![true; self.effects.len()];
-        for completion in completions
-            .iter()
-            .filter(|completion| completion.verdict == Verdict::Refused)
-        {
+        for completion in completions.iter().filter(|completion| {
+            matches!(completion.verdict, Verdict::Refused | Verdict::IdRefused)
+        }) {
             let refused = is_sent.iter_mut().skip(completion.first_sequence as usize);
             refused
                 .take(completion.transfer_count as usize)

@@ -96,11 +96,11 @@ impl SentTransfer {
                 receipt = Some((finality.slot.0, finality.block_hash.into()));
                 Verdict::Finalized(finality.slot.0)
             }
-            Ok(Resolution::Conflict(_) | Resolution::Duplicate(_) | Resolution::Cancelled(_)) => {
-                Verdict::Conflict
-            }
-            Ok(Resolution::Expired { .. }) => Verdict::Expired,
-            Err(Error::InvalidTransfer(_)) => Verdict::Denied,
+            Ok(Resolution::Conflict(_) | Resolution::Duplicate(_)) => Verdict::Conflict,
+            Ok(Resolution::Expired { is_final: false }) => Verdict::Expired,
+            Ok(Resolution::Expired { is_final: true }) => Verdict::IdExpired,
+            Ok(Resolution::Cancelled(_)) | Err(Error::InvalidTransfer(_)) => Verdict::Denied,
+            Err(Error::OverQuota { .. } | Error::Unmigrated { .. }) => Verdict::IdRefused,
             Err(Error::QueueFull { .. }) => Verdict::Refused,
             Err(_) => Verdict::Unknown,
         };
