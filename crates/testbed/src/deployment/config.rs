@@ -28,6 +28,8 @@ pub struct ChainParameters {
     pub backup_views: Option<u32>,
     /// Overrides [`Parameters::deduplication_window_ms`].
     pub deduplication_window_ms: Option<u64>,
+    /// Overrides [`Parameters::permanent_id_quota`].
+    pub permanent_id_quota: Option<u64>,
 }
 
 impl ChainParameters {
@@ -35,7 +37,7 @@ impl ChainParameters {
     pub fn build_parameters(&self, genesis_time_ms: u64) -> Result<Parameters> {
         let defaults = Parameters::new(genesis_time_ms);
         let parameters = Parameters {
-            permanent_id_quota: None,
+            permanent_id_quota: self.permanent_id_quota,
             genesis_time_ms,
             slot_interval_ms: self.slot_interval_ms.unwrap_or(defaults.slot_interval_ms),
             max_block_bytes: self.max_block_bytes.unwrap_or(defaults.max_block_bytes),

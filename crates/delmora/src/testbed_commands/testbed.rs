@@ -16,7 +16,7 @@ use delmora_testbed::scenario::Scenario;
 use delmora_testbed::{Shard, run_until_signal};
 use delmora_types::print_line;
 
-use crate::scenario_arguments::{NetworkOverrides, TimingOverrides};
+use super::scenario_arguments::{NetworkOverrides, TimingOverrides};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -183,7 +183,7 @@ fn run_deploy(arguments: DeployArguments) -> Result<()> {
         member_count: arguments
             .members
             .unwrap_or(DEFAULT_MEMBER_COUNT.max(scenario.get_member_count())),
-        parameters: scenario.parameters,
+        parameters: scenario.get_chain_parameters(),
         validator_config: scenario.validator_config,
         data_root: arguments.data_root,
         listen_ip: arguments.listen_ip,
