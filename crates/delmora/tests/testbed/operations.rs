@@ -286,14 +286,14 @@ fn verify_distinguishes_another_chain_from_an_outage() {
     save_files("first");
     stop_validators(validators);
 
+    // A boot deletes the runtime records, which would prevent these false first starts.
+    let genesis = Genesis::load(bank.join("genesis.json")).unwrap();
+    for validator in genesis.get_validators() {
+        remove_runtime_record(&genesis, &validator.public_key);
+    }
     for index in 0..VALIDATOR_COUNT {
         let operator = network.get_directory(index);
         fs::remove_dir_all(operator.join("data")).unwrap();
-        // A boot deletes the runtime record, which would prevent this false first start.
-        let genesis = delmora_types::Genesis::load(operator.join("genesis.json")).unwrap();
-        for validator in genesis.get_validators() {
-            remove_runtime_record(&genesis, &validator.public_key);
-        }
         run_successfully(&operator, "init --config validator.toml");
     }
     let mut validators = network.start_validators();
