@@ -110,8 +110,10 @@ impl LatencyTable {
                     }
                 }
                 Verdict::Refused => self.refused_count += u64::from(completion.transfer_count),
-                Verdict::Expired => self.expired_count += u64::from(completion.transfer_count),
-                Verdict::Unknown | Verdict::Denied => {}
+                Verdict::Expired | Verdict::IdExpired => {
+                    self.expired_count += u64::from(completion.transfer_count)
+                }
+                Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {}
             }
         }
     }

@@ -1,16 +1,15 @@
 //! A whole scenario, and the built-in ones.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use delmora_types::{Configuration, Genesis};
+use delmora_types::{Genesis, IdLimits};
 use serde::Deserialize;
 
 use super::fault::{Fault, Peers, ScheduledFault};
 use super::{PlannedChange, PlannedSurge, selector};
 use crate::deployment::{ChainParameters, validate_validator_count};
-use crate::workload::{LoadPlan, Surge, Workload};
+use crate::workload::{IdFormat, LoadPlan, Surge, Workload};
 
 macro_rules! embed_scenarios {
     ($($name:literal),* $(,)?) => {
@@ -168,6 +167,21 @@ impl Scenario {
         }
     }
 
+    /// Returns `parameters`. Unless they state a quota, it is at least twice the expected number
+    /// of permanent ids of the largest bank.
+    pub fn get_chain_parameters(&self) -> ChainParameters {
+        let surges = self.list_surges();
+        let extra_ms: f64 = surges.iter().map(Surge::get_extra_load_ms).sum();
+        let load_s = (self.warmup_s + self.duration_s) as f64 + extra_ms / 1e3;
+        let max_rate = self.load.list_bank_rates().into_iter().fold(0.0, f64::max);
+        let quota = (2.0 * max_rate * load_s) as u64;
+        let is_raised = self.load.id_format == IdFormat::Random && quota > IdLimits::DEFAULT.quota;
+        ChainParameters {
+            permanent_id_quota: (self.parameters.permanent_id_quota).or(is_raised.then_some(quota)),
+            ..self.parameters
+        }
+    }
+
     /// Returns the surges with their times resolved.
     pub fn list_surges(&self) -> Vec<Surge> {
         self.surges
@@ -200,33 +214,6 @@ impl Scenario {
             + self.drain_timeout_s * 1000
     }
 
-    /// Returns each set of validators that serve no bank at one time while the others are a quorum.
-    pub fn list_fault_sets(&self, schedule: &[ScheduledFault]) -> Vec<BTreeSet<usize>> {
-        let times_ms = schedule
-            .iter()
-            .flat_map(|fault| [Some(fault.start_ms), fault.end_ms])
-            .flatten();
-        let sets = times_ms.map(|time_ms| {
-            let is_active = |fault: &&ScheduledFault| {
-                fault.effect.is_disabling()
-                    && (fault.start_ms..fault.end_ms.unwrap_or(u64::MAX)).contains(&time_ms)
-            };
-            BTreeSet::from_iter(
-                schedule
-                    .iter()
-                    .filter(is_active)
-                    .flat_map(|fault| fault.validators.iter().copied()),
-            )
-        });
-        let max_faults = Configuration::compute_max_faults(self.validators);
-        let retiring =
-            BTreeSet::from_iter(self.list_replacements().unwrap_or_default().into_values());
-        let sets = sets
-            .filter(|set| set.len() <= max_faults)
-            .chain([BTreeSet::new()]);
-        Vec::from_iter(BTreeSet::from_iter(sets.map(|set| &set | &retiring)))
-    }
-
     /// Validates the scenario and returns every occurrence of its faults.
     pub fn build_fault_schedule(&self) -> Result<Vec<ScheduledFault>> {
         validate_validator_count(self.validators)?;
@@ -249,6 +236,8 @@ impl Scenario {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::super::fault::Effect;
     use super::*;
     use crate::workload::Signing;
@@ -354,5 +343,19 @@ mod tests {
             (schedule[1].effect, &schedule[1].validators),
             (Effect::Cut, &vec![0])
         );
+    }
+
+    #[test]
+    fn the_quota_covers_a_load_of_random_ids() {
+        let mut scenario = Scenario::default();
+        let get_quota = |scenario: &Scenario| scenario.get_chain_parameters().permanent_id_quota;
+        assert_eq!(get_quota(&scenario), None);
+        (scenario.warmup_s, scenario.duration_s) = (0, 1000);
+        scenario.load.bulk_rate = 80_000.0;
+        assert_eq!(get_quota(&scenario), Some(160_000_000));
+        scenario.load.id_format = IdFormat::UuidV7;
+        assert_eq!(get_quota(&scenario), None);
+        scenario.parameters.permanent_id_quota = Some(8);
+        assert_eq!(get_quota(&scenario), Some(8));
     }
 }

@@ -8,7 +8,7 @@ use delmora_testbed::devnet::{DevnetOptions, run_devnet};
 use delmora_testbed::run_until_signal;
 use delmora_testbed::scenario::Scenario;
 
-use crate::scenario_arguments::NetworkOverrides;
+use super::scenario_arguments::NetworkOverrides;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -24,9 +24,12 @@ pub struct Arguments {
     /// Validator i serves its API on port P+i and its peers on P+N+i [default: free ports].
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
-    /// How long validators remember an applied id [default: 72 hours].
+    /// The period in which a dated id is valid, and the longest deadline [default: 72 hours].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(crate::genesis::MIN_DEDUPLICATION_WINDOW_MS..))]
     deduplication_window_ms: Option<u64>,
+    /// How many ids other than UUIDv7s each member may use; payments stop at 7/8 of it [default: 32 million].
+    #[arg(long, value_name = "COUNT")]
+    permanent_id_quota: Option<u64>,
     /// Add the delays between the four reference regions.
     #[arg(long)]
     wan: bool,
@@ -48,6 +51,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         member_count: arguments.members,
         backup_views: scenario.parameters.backup_views,
         deduplication_window_ms: arguments.deduplication_window_ms,
+        permanent_id_quota: arguments.permanent_id_quota,
         base_port: arguments.base_port,
         has_delays: arguments.wan,
         has_demo: arguments.demo,
