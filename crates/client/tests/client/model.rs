@@ -118,7 +118,7 @@ fn add_records(random: &mut StdRng, log: &Log) {
         let date_ms = get_unix_time_ms() - u64::from(random.random_bool(0.3)) * WINDOW_MS;
         let reference = random.random::<u64>();
         let id = match is_dated {
-            true => make_dated_id(date_ms, &reference.to_string()),
+            true => make_dated_id(date_ms, reference.to_string()),
             false => u128::from(reference).to_le_bytes().map(|byte| byte & 0x3f),
         };
         log.records.lock().push(Record { id, date_ms });
