@@ -13,7 +13,8 @@ The client of 0.4.0 searched history for earlier uses of each id: 1,988 lines, a
   That was too narrow: the model test found a *renewal* that was stamped before the first date, `finalized` for one machine and `paid_before_date` for another. Now any later deadline counts too, if the block is at most ten minutes before the date.
   Without that bound, yesterday evening's payment with a stated deadline of a whole window would pay today's row.
 - The timestamp alone gave a wrong answer without any fault: yesterday's `DAILY-SWEEP` takes effect today, and today's is then `already_finalized`. With a stated date, a use with an earlier date's deadline is therefore `paid_before_date` whenever it was stamped.
-  A renewal and a plain submission are exempt, because there the same bytes are an own first attempt with a short stated deadline, and calling that unpaid invites a second payment. So a plain submission cannot tell these two apart, and a recurring reference must include its period.
+  Exempting renewals was tried, since an own first attempt with a short stated deadline has the same bytes. But renewing today's file then turned that final answer into a false confirmation. So a row whose stated deadline is raised or removed is `paid_before_date`, as in 0.4.0.
+  A plain submission is exempt, because retries with deadlines from the clock are common there. It cannot tell the two apart, so a recurring reference must include its period.
 - 0.4.0 took a transfer without a deadline, as of release 0.1, for the payment of any date. It is now `paid_before_date` like any other earlier use: January's `RENT` does not pay February's.
 
 ## Receipts of versions 2 and 3
@@ -55,3 +56,21 @@ One validator's `unmigrated` starts the check at once, because collecting `f + 1
 ## Absences
 
 With a quorum behind each absence (T1), the proof of a block of the last minute adds nothing: a quorum of retired keys can forge that block too. It is deleted, so `expired` no longer depends on a halt or on the client's clock.
+
+## Measurements
+
+`time_operations` with 100,000 transfers, release builds, alternating, against one devnet of 0.4.0 on three shared cores at a load average of 40:
+
+| Client | Submit, wall | Submit, CPU | Look up, CPU |
+|---|---|---|---|
+| 0.4.0 | 2.74, 2.70, 2.77 s | 2.66, 2.75, 2.73 s | 0.41, 0.39, 0.41 s |
+| This one | 2.80, 2.79, 2.70 s | 2.83, 2.83, 2.83 s | 0.38, 0.37, 0.38 s |
+
+That is about 1 µs more CPU for each submission, or 3%. On real processes, the first submission after the switch took 9.3 s, with the migration of 150,003 ids, in a development build on the same cores.
+
+## Disabled rules
+
+The statement check, its recency, the import of early UUIDv7s, the statement's decision between two uses, the cancellation of a renewal's id and the tolerance of `f + 1` attestations each fail a test when disabled.
+A progress marker that is signed before its imports have receipts first failed none, because the crash test delivered every withheld import in the end. It now also runs with those imports lost.
+
+The mock had hidden one fault that real processes showed: validators' history let the import of an id's first use hide the receipt of its second. The client's answer was `indeterminate`, not wrong.

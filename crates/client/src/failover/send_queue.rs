@@ -1,5 +1,5 @@
 //! The order in which transfers are sent. In submission order alone, a backlog that outlasts its
-//! deadlines would make each new transfer expire behind the earlier ones. See `journal/client-deadlines.md`.
+//! deadlines would make each new transfer expire behind the earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! Times requests to arrive just before the validator seals a batch. See `journal/request-pacing.md`.
+//! Times requests to arrive just before the validator seals a batch.
 
 use std::collections::VecDeque;
 use std::time::Duration;
