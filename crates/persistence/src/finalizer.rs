@@ -5,9 +5,12 @@ use std::mem;
 use std::sync::Arc;
 
 use delmora_core::{Input, VerifiedState};
+use delmora_execution::execute_block;
 use delmora_storage::{Ledger, Result};
 use delmora_types::governance::ConfigurationProof;
-use delmora_types::{Block, CertifiedBlock, ChainLink, ChainState, FinalizedBlock, Slot};
+use delmora_types::{
+    Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Slot,
+};
 
 /// Withheld blocks share one fsync up to this size.
 const MAX_WITHHELD_BYTES: usize = 8 << 20;
@@ -28,7 +31,7 @@ pub enum LedgerTask {
     StoreProof(u64, Box<ConfigurationProof>),
 }
 
-/// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model.
+/// Execution on a [`Ledger`], as a [`Finalizer`] uses it. Simulations of a full load substitute a model.
 pub trait BlockStore {
     fn speculate_block(&mut self, block: &Block) -> Option<ChainLink>;
     fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
@@ -38,6 +41,13 @@ pub trait BlockStore {
     fn get_durable_slot(&self) -> Slot;
     fn get_state(&self) -> Arc<ChainState>;
     fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()>;
+}
+
+/// Executes `block` on the ledger's last state, unless a speculation has done that.
+fn execute_next_block(ledger: &mut Ledger, block: &Block) -> Result<ExecutedBlock> {
+    let speculation = ledger.take_speculation(block);
+    let (state, index) = ledger.get_parent(block.get_header())?;
+    speculation.map_or_else(|| execute_block(&state, block, index), Ok)
 }
 
 impl BlockStore for Ledger {
@@ -50,11 +60,15 @@ impl BlockStore for Ledger {
     }
 
     fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        Ledger::speculate_block(self, block)
+        let executed = execute_next_block(self, block).ok()?;
+        let link = executed.state.get_link();
+        self.keep_speculation(executed);
+        Some(link)
     }
 
-    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
-        Ledger::append_block(self, block)
+    fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
+        let executed = execute_next_block(self, &certified.block)?;
+        self.append_executed_block(executed, certified.certificate)
     }
 
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()> {

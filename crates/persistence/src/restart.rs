@@ -158,6 +158,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::BlockStore;
     use crate::WalGroup;
 
     const GENESIS_TIME_MS: u64 = 1_000_000;

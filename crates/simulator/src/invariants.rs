@@ -141,9 +141,12 @@ impl Simulation {
         let trusted =
             (self.nodes[node].process.as_ref()).and_then(|process| process.trusted_configuration);
         let mut committees = self.chain.committees.iter();
+        // A start executes again what the WAL certifies, and the validator has shown before.
         require!(
-            trusted
-                .is_none_or(|trusted| committees.any(|committee| trusted == (&**committee).into())),
+            slot <= self.nodes[node].published
+                || trusted.is_none_or(
+                    |trusted| committees.any(|committee| trusted == (&**committee).into())
+                ),
             Validity,
             "node {node} finalizes slot {slot} of a chain without {trusted:?}"
         );

@@ -41,7 +41,7 @@ pub enum StorageError {
         "archive segment {path} is missing or incomplete, or both of its slot tables are unreadable; restore the file, or move the data directory away to sync from peers"
     )]
     UnreadableSegment { path: PathBuf },
-    /// The block passed to `append_block` is not the next one.
+    /// The block to be appended is not the next one.
     #[error("expected the block of slot {expected}, found slot {found}")]
     UnexpectedSlot { expected: Slot, found: Slot },
     /// The block does not match its certificate, or the chain hash that the archive recorded.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use delmora_persistence::BlockStore;
 use delmora_storage::Ledger;
 use delmora_types::dealer::deal_network;
 use delmora_types::{

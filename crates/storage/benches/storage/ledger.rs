@@ -4,6 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{BackgroundTask, Ledger, LedgerOptions};
 use delmora_types::{CertifiedBlock, Genesis, Outcome, Slot};
 use rand::distr::{Distribution, weighted::WeightedIndex};

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{
     DataDirectory, Directory, DiskFileSystem, FileHandle, FileSystem, Ledger, LedgerOptions,
     OpenMode, ReadRequest, SyncSite, Wal, WalOptions,

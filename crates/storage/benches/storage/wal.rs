@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{DiskFileSystem, Ledger, LedgerOptions, OpenMode, Wal, WalOptions};
 use rustix::fs::FallocateFlags;
 use rustix::time::ClockId;

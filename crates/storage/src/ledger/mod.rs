@@ -1,4 +1,4 @@
-//! The finalized chain: executes certified blocks in slot order (R7) and stores them (R8).
+//! The finalized chain: stores executed blocks in slot order (R8).
 
 mod assertions;
 mod background;
@@ -18,7 +18,8 @@ pub use background::BackgroundTask;
 pub use configuration_proofs::ProofStore;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
+    Block, ChainLink, ChainState, CommitCertificate, ExecutedBlock, FinalizedBlock, Genesis,
+    Header, Slot,
 };
 pub use index::{INDEX_DIRECTORY, open_index};
 pub use options::LedgerOptions;
@@ -31,6 +32,7 @@ pub use stager::BatchStager;
 use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
+use crate::index::DiskIndex;
 use crate::permanent_log::PermanentLogStore;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
@@ -40,7 +42,7 @@ use crate::{ColdStore, DataDirectory, Result, StorageError};
 /// blocks durable; dropping the ledger stops them without a final sync.
 pub struct Ledger {
     shared: Arc<Shared>,
-    /// The last result of [`Self::speculate_block`].
+    /// The execution of an undecided block.
     speculation: Option<ExecutedBlock>,
     workers: Vec<(BackgroundTask, Worker)>,
 }
@@ -130,33 +132,57 @@ impl Ledger {
         self.shared.run_step(task)
     }
 
-    /// Returns the link that the valid `block` yields if it is decided, and keeps the result for
-    /// [`Self::append_block`]. Returns `None` unless the block can be appended now.
-    pub fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        let executed = self.execute_block(block).ok()?;
-        Some(self.speculation.insert(executed).state.get_link())
+    /// Returns the state and the index on which the block with `header` executes, if it is the next one.
+    pub fn get_parent(&self, header: &Header) -> Result<(Arc<ChainState>, &DiskIndex)> {
+        let state = self.shared.get_state();
+        let (expected, found) = (state.get_link().slot.next(), header.slot);
+        if found != expected {
+            return Err(StorageError::UnexpectedSlot { expected, found });
+        }
+        // S1: a quorum has certified the anchor, so a difference means wrong local outcomes.
+        let anchor_link = state.get_links()[0];
+        if header.anchor != anchor_link.chain_hash {
+            return Err(StorageError::Diverged {
+                slot: anchor_link.slot,
+            });
+        }
+        Ok((state, &self.shared.index))
     }
 
-    /// Executes the verified block of the next slot. Readers see it when this returns, before it
-    /// is durable. It writes only when the background tasks have fallen behind their limits.
-    /// After an error nothing was appended.
-    pub fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
-        let header = certified.block.get_header();
-        if certified.certificate.check_header(header).is_err() {
+    /// Keeps the execution of an undecided block, in place of any other.
+    pub fn keep_speculation(&mut self, executed: ExecutedBlock) {
+        self.speculation = Some(executed);
+    }
+
+    /// Removes the kept execution, and returns it if it is that of `block`.
+    pub fn take_speculation(&mut self, block: &Block) -> Option<ExecutedBlock> {
+        (self.speculation.take())
+            .filter(|executed| executed.block.get_block_hash() == block.get_block_hash())
+    }
+
+    /// Appends the next block, which was executed on [`Self::get_parent`]. Readers see it when this
+    /// returns, before it is durable. It writes only when the background tasks have fallen behind
+    /// their limits. After an error nothing was appended.
+    pub fn append_executed_block(
+        &mut self,
+        executed: ExecutedBlock,
+        certificate: CommitCertificate,
+    ) -> Result<Arc<FinalizedBlock>> {
+        let header = executed.block.get_header();
+        let (parent, _) = self.get_parent(header)?;
+        if certificate.check_header(header).is_err() {
             return Err(StorageError::WrongBlock { slot: header.slot });
         }
         if self.is_tail_full() {
             self.shared.sync_archive()?;
         }
         self.shared.reserve_index_memory()?;
-        let executed = self.execute_block(&certified.block)?;
         // G6. No later state can yield this proof, so it is durable before the block.
-        let parent = self.shared.get_state();
         let governance = parent.get_governance();
-        if let Some(proof) = governance.build_proof(header, &certified.certificate) {
+        if let Some(proof) = governance.build_proof(header, &certificate) {
             self.store_proof(governance.get_configurations()[0].get_number() + 1, &proof)?;
         }
-        let finalized = Arc::new(executed.to_finalized(certified.certificate));
+        let finalized = Arc::new(executed.to_finalized(certificate));
         // A flush of the index writes the records of its slots first.
         if let Some(record) = executed.permanent_record {
             (self.shared.log).append_record(record, executed.state.get_permanent_log());
@@ -209,28 +235,6 @@ impl Ledger {
         (self.workers.iter())
             .filter(|(task, _)| *task == BackgroundTask::ArchiveSync)
             .for_each(|(_, worker)| worker.request_run());
-    }
-
-    /// Executes `block` on the last state, unless a speculation has done that.
-    fn execute_block(&mut self, block: &Block) -> Result<ExecutedBlock> {
-        let (state, header) = (self.shared.get_state(), block.get_header());
-        let (expected, found) = (state.get_link().slot.next(), header.slot);
-        if found != expected {
-            return Err(StorageError::UnexpectedSlot { expected, found });
-        }
-        // S1: a quorum has certified the anchor, so a difference means wrong local outcomes.
-        let anchor_link = state.get_links()[0];
-        if header.anchor != anchor_link.chain_hash {
-            return Err(StorageError::Diverged {
-                slot: anchor_link.slot,
-            });
-        }
-        match self.speculation.take() {
-            Some(executed) if executed.block.get_block_hash() == block.get_block_hash() => {
-                Ok(executed)
-            }
-            _ => delmora_execution::execute_block(&state, block, &self.shared.index),
-        }
     }
 
     fn is_tail_full(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Each kind of damage to the local archive: its detection, its extent and its repair.
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{DiskFault, Ledger, MemoryFileSystem, StorageError};
 use delmora_types::Slot;
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{ColdStoreConfig, Ledger, LedgerOptions, LedgerReader, StorageError};
 use delmora_types::api::BlockSummary;
 use delmora_types::{CertifiedBlock, FinalizedBlock, Genesis, Hash, Slot, TransferBody};

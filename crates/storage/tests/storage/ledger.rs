@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{ArchiveReader, StorageError};
 use delmora_types::{Outcome, Slot};
 

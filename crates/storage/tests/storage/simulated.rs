@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{
     BackgroundTask, ColdStore, DataDirectory, IndexOptions, Ledger, LedgerOptions, LedgerReader,
     MemoryFileSystem, OpenMode, Result, StorageError,

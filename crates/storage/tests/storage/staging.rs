@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{Ledger, StagedBatch};
 use delmora_types::api::BlockSummary;
 use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Slot};

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{BackgroundTask, DiskFault, Ledger, MemoryFileSystem, Result, StorageError};
 use delmora_types::api::StatementSlot;
 use delmora_types::dealer::deal_network;

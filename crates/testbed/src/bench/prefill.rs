@@ -23,6 +23,7 @@ pub fn prefill_index(scenario: &Scenario, data_directory: &Path) -> Result<()> {
         data_directory.display()
     );
     let tip = IndexTip {
+        first_logged_slot: None,
         link: ChainLink {
             slot: Slot(0),
             chain_hash: Hash([0; 32]),

@@ -59,6 +59,8 @@ pub(super) struct Download {
     max_piece_count: usize,
     /// The slots that are expected to fit in one reply.
     request_slot_count: u64,
+    /// The pieces count records of the permanent log, not slots.
+    pub has_record_numbers: bool,
     requests: BTreeMap<u64, SentRequest>,
     last_id: u64,
     timeout_count: u64,
@@ -73,6 +75,7 @@ impl Download {
             window_piece_count: INITIAL_PIECE_COUNT.min(max_piece_count),
             max_piece_count,
             request_slot_count: 1,
+            has_record_numbers: false,
             requests: BTreeMap::new(),
             last_id: seed,
             timeout_count: 0,
@@ -218,8 +221,11 @@ impl Download {
         self.request_slot_count = self.request_slot_count.min(fitting_count);
         self.window_piece_count = self.max_piece_count.min(self.window_piece_count + 1);
 
+        let has_same_numbers =
+            (request.content == SyncContent::PermanentRecords) == self.has_record_numbers;
         let index = self.pieces.iter().position(|piece| {
-            piece.last == request.last
+            has_same_numbers
+                && piece.last == request.last
                 && piece.slot_count >= slot_count
                 && !matches!(piece.state, PieceState::Received { .. })
         })?;

@@ -122,6 +122,7 @@ impl GapFill {
         let mut query = ChainHashQuery::new(self.download.create_request_id(), gap.last);
         query.chain_hash = gap.last_chain_hash;
         self.remainder = Some((gap, query));
+        self.download.has_record_numbers = gap.content == GapContent::PermanentRecords;
         self.download.add_range(gap.first, gap.last);
     }
 

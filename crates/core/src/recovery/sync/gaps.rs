@@ -28,9 +28,8 @@ const CATCH_UP_BLOCK_BYTES_PER_MS: usize = 2_000;
 const MIN_CHARGED_BLOCK_BYTES: usize = 64_000;
 
 pub(crate) struct Gaps {
-    key_list_fill: GapFill,
-    /// It waits for the key lists, so that both share one memory limit.
-    record_fill: GapFill,
+    /// Fetches the key lists and then the permanent log, with one memory limit and one ranking of the peers.
+    index_fill: GapFill,
     block_fills: Vec<GapFill>,
     /// An [`Action::Restore`] awaits its result.
     is_restoring: bool,
@@ -43,11 +42,10 @@ pub(crate) struct Gaps {
 impl Gaps {
     pub(super) fn new(mut create_seed: impl FnMut() -> u64) -> Self {
         Self {
-            key_list_fill: GapFill::new(create_seed(), KEY_LIST_PIECE_COUNT),
+            index_fill: GapFill::new(create_seed(), KEY_LIST_PIECE_COUNT),
             block_fills: (0..BLOCK_FILL_COUNT)
                 .map(|_| GapFill::new(create_seed(), BLOCK_PIECE_COUNT))
                 .collect(),
-            record_fill: GapFill::new(create_seed(), KEY_LIST_PIECE_COUNT),
             is_restoring: false,
             next_block_restoration_ms: 0,
             missing_key_list_count: 0,
@@ -56,9 +54,7 @@ impl Gaps {
     }
 
     pub(super) fn iter_fills(&mut self) -> impl Iterator<Item = &mut GapFill> {
-        [&mut self.key_list_fill, &mut self.record_fill]
-            .into_iter()
-            .chain(&mut self.block_fills)
+        std::iter::once(&mut self.index_fill).chain(&mut self.block_fills)
     }
 
     pub fn finish_restoration(&mut self) {
@@ -86,19 +82,20 @@ impl Gaps {
         {
             gap.first = gap.first.max(last_version_1_slot.next());
         }
-        assign_gaps(
-            std::slice::from_mut(&mut self.key_list_fill),
-            &key_list_gaps,
-        );
-        let mut record_gaps = select_gaps(|content| content == GapContent::PermanentRecords);
-        record_gaps.retain(|_| key_list_gaps.is_empty());
-        self.record_fill
-            .download
-            .set_max_piece_count(match logged_gaps.is_empty() {
-                true => BACKGROUND_RECORD_PIECE_COUNT,
-                false => KEY_LIST_PIECE_COUNT,
-            });
-        assign_gaps(std::slice::from_mut(&mut self.record_fill), &record_gaps);
+        let (index_gaps, piece_count) = match (key_list_gaps.is_empty(), logged_gaps.is_empty()) {
+            (false, _) => (key_list_gaps, KEY_LIST_PIECE_COUNT),
+            (true, is_index_complete) => (
+                select_gaps(|content| content == GapContent::PermanentRecords),
+                match is_index_complete {
+                    true => BACKGROUND_RECORD_PIECE_COUNT,
+                    false => KEY_LIST_PIECE_COUNT,
+                },
+            ),
+        };
+        if !index_gaps.is_empty() {
+            self.index_fill.download.set_max_piece_count(piece_count);
+        }
+        assign_gaps(std::slice::from_mut(&mut self.index_fill), &index_gaps);
         assign_gaps(
             &mut self.block_fills,
             &select_gaps(|content| content == GapContent::Blocks),
@@ -113,8 +110,7 @@ impl Gaps {
     ) {
         if !self.is_restoring
             && let Some(restoration) = (self.take_blocks(context, outbox, is_catching_up))
-                .or_else(|| self.key_list_fill.take_restoration(context, outbox))
-                .or_else(|| self.record_fill.take_restoration(context, outbox))
+                .or_else(|| self.index_fill.take_restoration(context, outbox))
         {
             self.is_restoring = true;
             outbox.emit_action(Action::Restore(restoration));
