@@ -30,6 +30,8 @@ class RecordIndex:
 
     def __init__(self) -> None:
         self.highest_slot = 0
+        # The latest served configuration.
+        self.configuration: Json | None = None
         self.block_events: list[Json] = []
         self.statuses: dict[int, Json] = {}
         self.next_summary_slots: dict[int, int] = {}
@@ -46,6 +48,8 @@ class RecordIndex:
         match event["kind"]:
             case "status":
                 self.statuses[event["validator"]] = event
+            case "configuration" if event["body"]["number"] >= (self.configuration or {}).get("number", 0):
+                self.configuration = event["body"]
             case "summary":
                 self.next_summary_slots[event["validator"]] = event["requested_slot"] + 1
             case "block" if event["requested_slot"] == self.next_block_slot:
@@ -140,13 +144,6 @@ class RecordingClient:
             self._write("results", validator, **request, results=results)
         return list(results)
 
-    async def submit_with_old_media_type(self, validator: int, transfer: Json) -> None:
-        """The validator must refuse the request. `transfer` must be sent in no other request."""
-        path, body = "/v1/transfers?timeout_ms=0", aiohttp.JsonPayload({"transfers": [transfer]})
-        with self._record_failure(validator, path):
-            async with self._open(validator, path, body, accept=BINARY_MEDIA_TYPE) as response:
-                self._write("old_media_type", validator, transfer=transfer, http_status=response.status)
-
     async def look_up_transfer(
         self, validator: int, transfer: Json, *, has_deadline: bool = True
     ) -> str | None:
@@ -206,7 +203,8 @@ class RecordingClient:
             self._write("configuration_proofs", validator, proofs=proofs)
             self._write("configuration", validator, sent_ms=sent_ms, body=body)
 
-    async def fetch_statement(self, validator: int, member: int, from_slot: int, to_slot: int) -> None:
+    async def fetch_statement(self, validator: int, member: int, from_slot: int, to_slot: int) -> list[Json]:
+        """Returns the frames, or none if the request failed."""
         path = f"/v1/members/{member}/statement?from={from_slot}&to={to_slot}"
         request = {"member": member, "from_slot": from_slot, "to_slot": to_slot}
         with self._record_failure(validator, path):
@@ -214,6 +212,8 @@ class RecordingClient:
                 response.raise_for_status()
                 frames = [json.loads(line) for line in (await response.read()).splitlines()]
             self._write("statement", validator, **request, frames=frames)
+            return frames
+        return []
 
     async def fetch_block(self, validator: int, slot: int) -> None:
         path = f"/v1/blocks/{slot}"

@@ -8,9 +8,10 @@ from functools import partial
 from .api import RecordingClient
 from .encodings import Json, encode_transfer_body
 from .execution import compute_deadline_ms
+from .record import get_time_ms
 from .recorder import RETRY_DELAY_S, STATUS_PERIOD_S, download_blocks, repeat_operation
 from .sampling import sample_history
-from .workload import SUBMIT_TIMEOUT_MS, Workload
+from .workload import SUBMIT_TIMEOUT_MS, Workload, generate_uuid7
 
 NEW_SLOT_COUNT = 8
 CONCURRENT_LOOKUPS = 8
@@ -35,7 +36,7 @@ async def audit_validator(
         await client.stream_summaries(validator, target_slot)
         await asyncio.sleep(RETRY_DELAY_S)
     while True:
-        transfers.append(workload.create_transfer())
+        transfers.append(workload.create_transfer(id=generate_uuid7(get_time_ms())))
         results = await client.submit_transfers(validator, transfers[-1:], SUBMIT_TIMEOUT_MS)
         if results and results[0]["status"] == "finalized":
             break

@@ -22,7 +22,11 @@ from .encodings import (
 
 T = TypeVar("T")
 
-STATUSES = "finalized conflict expired rejected pending overloaded unknown indeterminate".split()  # noqa: SIM905
+STATUSES = (
+    *("finalized", "conflict", "expired", "rejected", "pending", "overloaded", "unknown", "indeterminate"),
+    *("cancelled", "over_quota", "unmigrated"),
+)
+WHOLE_ID_TAG = 2
 ROW_TAG = 2
 
 
@@ -152,7 +156,10 @@ def read_result(reader: Reader) -> Json:
         if (tag := read_tag(reader, 3)) == 1
         else tag or None,
         "repeat_receipt": read_receipt(reader),
-        "absence": (reader.read_integer(4), read_path(reader)) if read_tag(reader, 2) else None,
+        "absence": (reader.read_integer(4), read_path(reader))
+        if (absence_tag := read_tag(reader, 3))
+        else None,
+        "is_whole_id": absence_tag == WHOLE_ID_TAG or None,
         "reason": reader.read_prefixed().decode() or None,
     }
     return {name: value for name, value in result.items() if value is not None}

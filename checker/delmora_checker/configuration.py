@@ -21,6 +21,7 @@ from .encodings import (
     encode_transfer_body,
 )
 from .execution import compute_committed_chain_hash
+from .identity import DEFAULT_QUOTA
 
 PARAMETERS = struct.Struct(">QQQQIQ")
 PARAMETER_NAMES = (
@@ -35,6 +36,8 @@ PARAMETER_NAMES = (
 
 def encode_network_fields(document: Json) -> bytes:
     data = PARAMETERS.pack(*(document["parameters"][name] for name in PARAMETER_NAMES))
+    if (quota := document["parameters"].get("permanent_id_quota")) is not None:
+        data += quota.to_bytes(8)
     data += bytes.fromhex(document["coin_public_key"]) + len(document["validators"]).to_bytes(4)
     for validator in document["validators"]:
         data += bytes.fromhex(validator["public_key"] + validator["coin_public_share"])
@@ -81,6 +84,7 @@ class Configuration:
         self.window: int = parameters["window"]
         self.backup_views: int = parameters["backup_views"]
         self.deduplication_window_ms: int = parameters["deduplication_window_ms"]
+        self.permanent_id_quota: int = parameters.get("permanent_id_quota", DEFAULT_QUOTA)
         self.validator_keys = {v["index"]: bytes.fromhex(v["public_key"]) for v in document["validators"]}
         self.members: list[int] = [member["id"] for member in document["members"]]
         self.debtor_keys = {
@@ -94,8 +98,8 @@ class Configuration:
     @classmethod
     def load_genesis(cls, path: Path) -> Self:
         genesis = json.loads(path.read_bytes())
-        if genesis.get("version") not in (2, 3):
-            raise ValueError(f"{path} has version {genesis.get('version')}, expected 2 or 3")
+        if genesis.get("version") not in (2, 3, 4):
+            raise ValueError(f"{path} has version {genesis.get('version')}, expected 2 to 4")
         if compute_network_id(genesis).hex() != genesis["network_id"]:
             raise ValueError(f"{path}: network_id is not the hash of the other fields")
         return cls(genesis)
@@ -154,9 +158,12 @@ class Configuration:
         public_key = self.debtor_keys.get(int.from_bytes(body[:4]))
         return is_valid_signature(public_key, self.encode_signed_message(domain, payload), signature)
 
+    def get_required_signer_count(self, domain: Domain) -> int:
+        """The checker accepts attestations only of absences."""
+        return self.quorum if domain in (Domain.COMMIT, Domain.ATTESTATION) else self.max_faulty + 1
+
     def find_signature_error(self, domain: Domain, payload: bytes, signatures: Signatures) -> str | None:
-        """A commit certificate requires a quorum, and every other `domain` f + 1 validators."""
-        required_count = self.quorum if domain == Domain.COMMIT else self.max_faulty + 1
+        required_count = self.get_required_signer_count(domain)
         signer_count = len({validator for validator, _ in signatures})
         if signer_count != len(signatures):
             return "repeats a signer"

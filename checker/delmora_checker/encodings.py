@@ -25,6 +25,9 @@ class Outcome(IntEnum):
     CONFLICT = 2
     EXPIRED = 3
     EARLY = 4
+    MARKED = 5
+    OVER_QUOTA = 6
+    UNMIGRATED = 7
 
 
 class Domain(Enum):
@@ -43,6 +46,8 @@ class Domain(Enum):
     SALT_SEED = "delmora/v3/salt-seed"
     ATTESTATION = "delmora/v2/attestation"
     ABSENCES = "delmora/v2/absences"
+    RENEWAL_ID = "delmora/v4/renewal-id"
+    MIGRATED_ID = "delmora/v4/migrated-id"
 
     @property
     def tag(self) -> bytes:

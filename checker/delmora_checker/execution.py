@@ -16,6 +16,7 @@ from .encodings import (
     compute_hash,
     compute_merkle_root,
 )
+from .identity import PERMANENT_MS, compute_range_ms, get_id_time_ms
 
 STATEMENT_HEAD = struct.Struct(">QQ32s")
 STATEMENT_STEP = struct.Struct(">QQI32s")
@@ -23,22 +24,18 @@ EMPTY_STATEMENT_HEAD = bytes(STATEMENT_HEAD.size)
 NO_EXPIRY = bytes(8)
 
 
-def get_id_time_ms(key: bytes) -> int | None:
-    """Returns the time of a UUIDv7 id. `key` may be a whole body."""
-    return int.from_bytes(key[4:10]) if key[10] >> 4 == 7 and key[12] >> 6 == 2 else None
-
-
 def compute_deadline_ms(body: bytes, window_ms: int) -> int:
     """Returns 0 for a body without a deadline."""
     if expires_at_ms := int.from_bytes(body[EXPIRY_OFFSET : TRANSFER_PREFIX.size]):
         return expires_at_ms
-    id_time_ms = get_id_time_ms(body)
-    return 0 if id_time_ms is None else id_time_ms + window_ms - window_ms // 8
+    return 0 if get_id_time_ms(body) is None else compute_range_ms(body, window_ms)[1]
 
 
-def compute_retention_ms(key: bytes, timestamp_ms: int, window_ms: int) -> int:
+def compute_retention_ms(key: bytes, timestamp_ms: int, window_ms: int, protocol_version: int) -> int:
     """Returns `retain_until_ms` of the index entry that a block stamped `timestamp_ms` creates."""
-    id_time_ms = get_id_time_ms(key) or 0
+    id_time_ms = get_id_time_ms(key)
+    if id_time_ms is None:
+        return PERMANENT_MS if protocol_version >= 4 else timestamp_ms + window_ms
     return (id_time_ms if 0 <= id_time_ms - timestamp_ms <= window_ms else timestamp_ms) + window_ms
 
 

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from .api import RecordingClient
+from .migration import migrate_member
 from .sampling import sample_history
 from .workload import Workload
 
@@ -59,6 +60,8 @@ async def record_forever(client: RecordingClient, workload: Workload, rate: floa
             if validators := client.index.list_ready_validators(1):
                 tasks.create_task(sample_history(client, random.choice(validators)))
 
+        if client.genesis.protocol_version < 4:
+            tasks.create_task(migrate_member(client, workload))
         for validator in range(len(client.urls)):
             tasks.create_task(repeat_operation(partial(client.fetch_status, validator), STATUS_PERIOD_S))
             tasks.create_task(repeat_operation(partial(client.stream_summaries, validator), RETRY_DELAY_S))

@@ -1,4 +1,4 @@
-"""Own transfers: fresh, bundled, resent, replayed, re-signed, conflicting, expiring and forged ones."""
+"""Own transfers: fresh, bundled, resent, renewed, edited, cancelled, expiring and forged ones."""
 
 import asyncio
 import json
@@ -11,7 +11,9 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 from .api import RecordingClient
-from .encodings import Json, decode_transfer
+from .configuration import get_protocol_version
+from .encodings import Domain, Json, decode_transfer
+from .identity import CANCEL, Marker, derive_reserved_id, format_marker
 from .record import get_time_ms
 from .sampling import sample_chain_transfers
 
@@ -20,7 +22,7 @@ RESEND_TIMEOUT_MS = 1000
 BANK_COUNT = 4
 MAX_BUNDLE_SIZE = 12
 VALIDATORS_PER_BANK = 3
-DEFINITE_STATUSES = ("finalized", "conflict", "expired")
+DEFINITE_STATUSES = ("finalized", "conflict", "cancelled", "expired", "over_quota")
 
 
 def generate_uuid7(time_ms: int) -> str:
@@ -54,10 +56,10 @@ class Workload:
         client.writer.write_event("workload", member=self.member)
 
     def create_transfer(self, **fields: object) -> Json:
-        """Signs a transfer with a random id and a deadline late in the window, unless `fields` set them."""
+        """Signs a body with a dated or permanent id and a late deadline, unless `fields` set them."""
         transfer: Json = {
             "debtor_member": self.member,
-            "id": str(uuid.uuid4()),
+            "id": random.choice([str(uuid.uuid4()), generate_uuid7(get_time_ms())]),
             "creditor_member": random.choice(self.genesis.members),
             "amount_minor": str(random.randrange(1, 10**15)),
             "currency": "EUR",
@@ -68,6 +70,12 @@ class Workload:
             **fields,
         }
         return self.genesis.sign_transfer(transfer, self.key)
+
+    def create_marker(self, marker: Marker, marker_id: str) -> Json:
+        return self.create_transfer(id=marker_id, **format_marker(self.member, marker))
+
+    def has_markers(self) -> bool:
+        return get_protocol_version(self.client.index.configuration or self.genesis.document) >= 4
 
     def _choose_time_ms(self, min_windows: float, max_windows: float) -> int:
         """Returns a time between `min_windows` and `max_windows` deduplication windows from now."""
@@ -91,7 +99,9 @@ class Workload:
             self._submit_old_conflict: 10,
             self._submit_chain_repeat: 20,
             self._submit_forged: 4,
-            self._submit_with_old_media_type: 4,
+            self._submit_old_cancel: 10 * self.has_markers(),
+            self._submit_racing_attempts: 30 * self.has_markers(),
+            self._renew_expired_id: 10 * self.has_markers(),
             self._submit_to_all_validators: 1,
             self._look_up_earlier_transfer: 30,
         }
@@ -112,7 +122,11 @@ class Workload:
         """Returns an own transfer of any age, so that ids are reused on both sides of their retention."""
         transfers = self.client.index.valid_transfers
         candidates = random.choice([transfers, transfers[-1000:], transfers[-30:]])
-        own_transfers = [transfer for transfer in candidates if transfer["debtor_member"] == self.member]
+        own_transfers = [
+            transfer
+            for transfer in candidates
+            if transfer["debtor_member"] == self.member and transfer["currency"] in ("EUR", CANCEL)
+        ]
         return random.choice(own_transfers or [self.create_transfer()])
 
     async def _resend_and_poll(self) -> None:
@@ -127,7 +141,7 @@ class Workload:
         await self.client.look_up_transfer(random.choice(bank.validators), random.choice(transfers))
 
     async def _submit_uuid7(self) -> None:
-        """The id's time, which is current, backdated or ahead, determines the deadline or the retention."""
+        """The id's time, which is current, backdated or ahead, determines its range."""
         transfer_id = generate_uuid7(random.choice([get_time_ms(), self._choose_time_ms(-1, 0.5)]))
         expiry = random.choice([{}, {"expires_at_ms": 0}])
         await self._submit([[self.create_transfer(id=transfer_id, **expiry)]])
@@ -188,9 +202,28 @@ class Workload:
         transfer = random.choice([self.create_transfer(), bundled])
         await self._submit([[transfer | {"amount_minor": str(10**15)}]], forged=True)
 
-    async def _submit_with_old_media_type(self) -> None:
-        validator = random.randrange(len(self.client.urls))
-        await self.client.submit_with_old_media_type(validator, self.create_transfer())
+    async def _submit_old_cancel(self) -> None:
+        await self._submit([[self.create_marker(Marker(CANCEL, b""), self._choose_earlier_transfer()["id"])]])
+
+    async def _submit_racing_attempts(self) -> None:
+        """Sends a payment, its renewal, an edit and a cancel to four validators at once."""
+        payment = self.create_transfer(expires_at_ms=get_time_ms() + random.randint(0, 2000))
+        renewal = self.create_transfer(**payment | {"expires_at_ms": self._choose_time_ms(0.1, 0.95)})
+        edit = self.create_transfer(id=payment["id"])
+        cancel = self.create_marker(Marker(CANCEL, b""), payment["id"])
+        await self._submit([[payment], [renewal], [edit], [cancel]])
+
+    async def _renew_expired_id(self) -> None:
+        """Races the end of a dated id's range. After a final expiry, two validators get its renewal."""
+        range_end_ms = get_time_ms() + random.randint(-1000, 500)
+        dated_id = generate_uuid7(range_end_ms - (self.window_ms - self.window_ms // 8))
+        payment = self.create_transfer(id=dated_id)
+        results = await self.client.submit_transfers(
+            self._choose_validators(1)[0], [payment], SUBMIT_TIMEOUT_MS
+        )
+        if results and results[0].get("is_whole_id"):
+            renewal_id = str(derive_reserved_id(Domain.RENEWAL_ID, uuid.UUID(dated_id).bytes))
+            await self._submit([[self.create_transfer(**payment | {"id": renewal_id})]] * 2)
 
     async def _look_up_earlier_transfer(self) -> None:
         validator = random.randrange(len(self.client.urls))

@@ -1,6 +1,7 @@
 """A network of `delmora testbed deploy` on one machine, and the operators' procedures on it."""
 
 import json
+import re
 import shutil
 import signal
 import ssl
@@ -9,17 +10,11 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from devnet import BINARY, PROJECT_DIRECTORY, Devnet, has_exited, wait_until
+from devnet import BINARY, PROJECT_DIRECTORY, Devnet, has_exited, open_url, run_delmora, wait_until
 
 from delmora_checker.ranges import format_ranges
 
 REGIONS = ("us-east", "us-west", "eu-west", "ap-northeast")
-
-
-def run_delmora(*arguments: object) -> str:
-    return subprocess.run(
-        [BINARY, *map(str, arguments)], stdout=subprocess.PIPE, text=True, check=True
-    ).stdout
 
 
 class Deployment(Devnet):
@@ -86,7 +81,7 @@ class Deployment(Devnet):
         """Returns `ready`, the reasons of `/readyz` or the connection error."""
         url = self.validators[index]["api_url"] + "/readyz"
         try:
-            with urllib.request.urlopen(url, timeout=5, context=self.tls):
+            with open_url(url, timeout=5, context=self.tls):
                 return "ready"
         except urllib.error.HTTPError as error:
             return error.read().decode()
@@ -97,6 +92,19 @@ class Deployment(Devnet):
         for index in indexes:
             self.assert_running(index)
             wait_until(lambda i=index: self.get_readiness(i) == "ready", f"validator {index} is ready")
+
+    def resume_validators(self, *indexes: int) -> None:
+        """Runs the `delmora resume` that `/readyz` prints on each validator that is not ready by itself."""
+        for index in indexes:
+
+            def is_ready(index: int = index) -> bool:
+                readiness = self.get_readiness(index)
+                if match := re.search("`delmora (resume [^`]+)`", readiness):
+                    # It is refused if the validator has meanwhile moved on.
+                    subprocess.run([BINARY, *match[1].split()], check=False)
+                return readiness == "ready"
+
+            wait_until(is_ready, f"validator {index} is ready")
 
     def wipe_disks(self, *indexes: int) -> None:
         for index in indexes:

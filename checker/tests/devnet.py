@@ -2,13 +2,18 @@
 
 import json
 import os
+import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import time
 import urllib.request
 from collections.abc import Callable
+from http.client import HTTPResponse
 from pathlib import Path
+
+from delmora_checker.configuration import compute_network_id
 
 VALIDATOR_COUNT = 7
 WAIT_TIMEOUT_S = 90
@@ -22,6 +27,22 @@ def wait_until(condition: Callable[[], bool], description: str) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"timeout after {WAIT_TIMEOUT_S} s: {description}"
         time.sleep(0.1)
+
+
+def open_url(
+    request: str | urllib.request.Request,
+    timeout: float = WAIT_TIMEOUT_S,
+    context: ssl.SSLContext | None = None,
+) -> HTTPResponse:
+    """Unlike `urlopen`, it ignores the environment's proxies."""
+    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    return urllib.request.build_opener(*handlers).open(request, timeout=timeout)
+
+
+def run_delmora(*arguments: object) -> str:
+    return subprocess.run(
+        [BINARY, *map(str, arguments)], stdout=subprocess.PIPE, text=True, check=True
+    ).stdout
 
 
 def has_exited(pid: int) -> bool:
@@ -53,8 +74,9 @@ class Devnet:
         for process in self.processes:
             process.kill()
             process.wait()
+        self.delete_runtime_records()
 
-    def start_network(self, deduplication_window_ms: int = 20_000) -> None:
+    def start_network(self, deduplication_window_ms: int = 20_000, *options: object) -> None:
         self.start_process(
             BINARY,
             "devnet",
@@ -64,10 +86,33 @@ class Devnet:
             VALIDATOR_COUNT,
             "--deduplication-window-ms",
             deduplication_window_ms,
+            *options,
         )
         manifest = self.directory / "devnet.json"
         wait_until(manifest.exists, "devnet.json exists")
         self.validators = json.loads(manifest.read_bytes())["validators"]
+
+    def start_version_3_network(self, deduplication_window_ms: int = 20_000) -> None:
+        """`devnet` creates only the latest version, so its genesis and data are replaced."""
+        self.start_network(deduplication_window_ms)
+        self.processes[-1].terminate()
+        self.processes[-1].wait()
+        self.delete_runtime_records()
+        genesis_file = self.directory / "genesis.json"
+        genesis = json.loads(genesis_file.read_bytes()) | {"version": 3}
+        genesis_file.write_text(json.dumps(genesis | {"network_id": compute_network_id(genesis).hex()}))
+        for validator in self.validators:
+            shutil.rmtree(validator["data_dir"])
+            run_delmora("init", *validator["command"][2:])
+        (self.directory / "devnet.json").unlink(missing_ok=True)
+        self.start_network(deduplication_window_ms)
+
+    def delete_runtime_records(self) -> None:
+        """After a kill of all validators, this models a boot of their hosts."""
+        if (genesis_file := self.directory / "genesis.json").exists():
+            network_id = json.loads(genesis_file.read_bytes())["network_id"]
+            for path in Path(f"/dev/shm/delmora-{os.getuid()}").glob(f"{network_id}-*"):
+                path.unlink()
 
     def send_signal(self, signal_number: int, *indexes: int) -> None:
         for index in indexes:
@@ -87,9 +132,7 @@ class Devnet:
     def get_status_field(self, index: int, name: str) -> int:
         """Returns 0 while the validator is unreachable."""
         try:
-            with urllib.request.urlopen(
-                self.validators[index]["api_url"] + "/v1/status", timeout=5
-            ) as response:
+            with open_url(self.validators[index]["api_url"] + "/v1/status", timeout=5) as response:
                 return json.load(response)[name]
         except OSError:
             return 0

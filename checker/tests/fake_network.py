@@ -29,12 +29,15 @@ from delmora_checker.encodings import (
 from delmora_checker.execution import (
     EMPTY_STATEMENT_HEAD,
     advance_statement_head,
+    compute_block_salt,
     compute_chain_hash,
     compute_fingerprint,
     compute_outcomes_leaf,
-    compute_statement_leaf,
+    compute_retention_ms,
+    compute_statements_root,
     encode_statement_step,
 )
+from delmora_checker.identity import PERMANENT_MS
 from delmora_checker.record import RecordWriter
 from delmora_checker.verification import Options, verify_record
 
@@ -44,6 +47,9 @@ WINDOW = 2
 DEDUPLICATION_WINDOW_MS = 20_000
 DEFAULT_DEADLINE_MS = 20_000
 AUDIT_TIME_MS = 100_000
+# The slots that execute a change, and in which it comes into force.
+CHANGE_SLOT = 4
+FIRST_SLOT = 7
 
 
 def encode_bytes(data: bytes) -> bytes:
@@ -103,6 +109,10 @@ def format_validator(index: int) -> Json:
     }
 
 
+def make_dated_id(time_ms: int, number: int = 0) -> int:
+    return time_ms << 80 | 7 << 76 | 2 << 62 | number
+
+
 def assert_only_violation(violations: dict[str, list[str]], label: str, text: str) -> None:
     assert list(violations) == [label], violations
     assert any(text in message for message in violations[label]), violations
@@ -111,11 +121,11 @@ def assert_only_violation(violations: dict[str, list[str]], label: str, text: st
 class FakeNetwork:
     """Slot `s` is stamped `s * INTERVAL_MS`. Tests edit `blocks` and `events` before `find_violations`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, protocol_version: int = 2, **parameters: int) -> None:
         self.directory = directory
         self.member_key = SigningKey(b"m" * 32)
         genesis: Json = {
-            "version": 2,
+            "version": protocol_version,
             "parameters": {
                 "genesis_time_ms": INTERVAL_MS,
                 "slot_interval_ms": INTERVAL_MS,
@@ -123,6 +133,7 @@ class FakeNetwork:
                 "window": WINDOW,
                 "backup_views": 0,
                 "deduplication_window_ms": DEDUPLICATION_WINDOW_MS,
+                **parameters,
             },
             "coin_public_key": "00" * 96,
             "validators": list(map(format_validator, VALIDATORS)),
@@ -134,11 +145,12 @@ class FakeNetwork:
         self.history = ConfigurationHistory(self.genesis)
         # The statement head of the only member, by chain hash.
         self.heads = {self.genesis.network_id: EMPTY_STATEMENT_HEAD}
+        self.salt_seeds: dict[bytes, bytes | None] = {self.genesis.network_id: None}
         self.blocks: list[FinalizedBlock] = []
         self.events: list[Json] = []
 
     def create_transfer(
-        self, id_number: int, amount: int = 1, expires_at_ms: int = DEFAULT_DEADLINE_MS
+        self, id_number: int, amount: int = 1, expires_at_ms: int = DEFAULT_DEADLINE_MS, **fields: object
     ) -> Json:
         transfer: Json = {
             "debtor_member": 0,
@@ -149,6 +161,7 @@ class FakeNetwork:
             "expires_at_ms": expires_at_ms,
             "debtor_account": "a",
             "creditor_account": "b",
+            **fields,
         }
         return self.genesis.sign_transfer(transfer, self.member_key)
 
@@ -183,22 +196,29 @@ class FakeNetwork:
         unsigned = Certificate(slot, 0, header.compute_block_hash(), ())
         signatures = self.sign_payload(Domain.COMMIT, unsigned.encode_payload(), 3, slot)
         head, extensions = self.heads[parent], [extension] if extension else []
-        update = extension or b""
+        updates, version = extensions, self.history.get_configuration(slot).protocol_version
         if outcome == Outcome.APPLIED:
             head = advance_statement_head(head, encode_statement_step(slot, timestamp_ms, [body]))
-            update = self.encode_index_update(transfer, slot, timestamp_ms + DEDUPLICATION_WINDOW_MS)
+        if outcome in (Outcome.APPLIED, Outcome.MARKED):
+            retention_ms = compute_retention_ms(body, timestamp_ms, DEDUPLICATION_WINDOW_MS, version)
+            updates = [self.encode_index_update(transfer, slot, retention_ms), *extensions]
+        salt, salt_seed = b"", None
+        if version >= 3:
+            salt = compute_block_salt([SignedBody.from_json(transfer)])
+            salt_seed = compute_hash(Domain.SALT_SEED.tag + (self.salt_seeds[parent] or bytes(32)) + salt)
+        retentions_ms = {int.from_bytes(update[-8:]) for update in updates} - {PERMANENT_MS}
         summary = ExecutionSummary(
             outcomes_root=compute_outcomes_leaf(digest, 1, [(0, outcome)] if outcome else []),
-            statements_root=compute_statement_leaf(0, head),
-            index_hash=compute_hash(bool(update).to_bytes(4) + update),
-            index_retain_until_ms=int.from_bytes(update[-8:]),
+            statements_root=compute_statements_root({0: head}, salt_seed),
+            index_hash=compute_hash(len(updates).to_bytes(4) + b"".join(updates) + salt),
+            index_retain_until_ms=max(retentions_ms, default=0),
             configuration_hash=self.history.get_latest_configuration(slot).compute_hash(),
             schedule_hash=bytes(32),
             next_start_ms=timestamp_ms + INTERVAL_MS,
         )._replace(**summary_fields)
         window_start_ms = (slot + WINDOW) * INTERVAL_MS
         chain_hash = compute_chain_hash(parent, unsigned.block_hash, window_start_ms, summary.compute_root())
-        self.heads[chain_hash] = head
+        self.heads[chain_hash], self.salt_seeds[chain_hash] = head, salt_seed
         link = (slot, chain_hash, window_start_ms, parent)
         certificate = replace(unsigned, signatures=signatures)
         return FinalizedBlock(*link, certificate, header, [batch], bytes([outcome]), summary, extensions)
@@ -212,12 +232,37 @@ class FakeNetwork:
 
     def append_fresh_transfer(self) -> Json:
         slot = len(self.blocks) + 1
-        self.append_block(transfer := self.create_transfer(10**6 + slot, expires_at_ms=slot * INTERVAL_MS))
+        is_dated = self.history.get_configuration(slot).protocol_version >= 4
+        id_number = make_dated_id(slot * INTERVAL_MS, 10**6) if is_dated else 10**6 + slot
+        self.append_block(transfer := self.create_transfer(id_number, expires_at_ms=slot * INTERVAL_MS))
         return transfer
 
     def extend_chain(self, to_slot: int) -> None:
         while len(self.blocks) < to_slot:
             self.append_fresh_transfer()
+
+    def change_configuration(self, changes: Json) -> Json:
+        """Extends the chain past FIRST_SLOT, and returns the recorded proof of the amendment."""
+        amendment = {
+            "first_slot": FIRST_SLOT,
+            "protocol_version": self.genesis.protocol_version,
+            "max_block_bytes": self.genesis.max_block_bytes,
+            "deduplication_window_ms": DEDUPLICATION_WINDOW_MS,
+            "members": [],
+            **changes,
+        }
+        self.history.configurations.append(self.genesis.apply_amendment(amendment))
+        self.extend_chain(FIRST_SLOT + 1)
+        change, anchor = self.create_slot_proof(CHANGE_SLOT), self.create_slot_proof(FIRST_SLOT - 1)
+        proof = {
+            "amendment": amendment,
+            "block_hash": change["certificate"]["block_hash"],
+            "commitment": change["execution"]["commitment"],
+            "header": anchor["header"],
+            "certificate": anchor["certificate"],
+        }
+        self.add_event("configuration_proofs", 8100, proofs=[proof])
+        return proof
 
     def add_event(self, kind: str, time_ms: int, validator: int = 0, **fields: object) -> Json:
         event = {"kind": kind, "time_ms": time_ms, "sent_ms": time_ms, "validator": validator, **fields}
@@ -293,7 +338,7 @@ class FakeNetwork:
         self.add_result(time_ms, submitted, status, validator, slot=slot, receipt=receipt, **fields)
         return receipt
 
-    def create_absence(self, transfer: Json, signer_count: int = 2, slot: int = 1) -> Json:
+    def create_absence(self, transfer: Json, signer_count: int = 3, slot: int = 1) -> Json:
         claim = compute_hash(b"\x09" + encode_key(transfer) + transfer["expires_at_ms"].to_bytes(8))
         digest = compute_hash(Domain.ABSENCES.tag + claim)
         signatures = self.sign_payload(Domain.ATTESTATION, digest, signer_count, slot)

@@ -11,8 +11,8 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from deployment import Deployment, run_delmora
-from devnet import BINARY, CHECKER, run_checker
+from deployment import Deployment
+from devnet import BINARY, CHECKER, run_checker, run_delmora
 
 from delmora_checker.durability import format_disk_line, format_last_blocks, parse_blocks
 from delmora_checker.ranges import format_ranges
@@ -39,6 +39,7 @@ load = {{ rate = {rate}, banks = 10, signing = "single", validity_ms = 20000, {r
 parameters = {{ max_block_bytes = 100000, deduplication_window_ms = 60000 }}
 surges = [{{ at = "5s", duration = "25s", factor = 4 }}, {{ at = "70s", duration = "20s", factor = 3 }}]
 """
+REBOOT_OBSERVATION_S = 8
 RETRY_SETTINGS = "resend_after_ms = 2000, poll_interval_ms = 2000, conflict_percent = 0.1"
 
 
@@ -98,6 +99,23 @@ class Run:
         lines = "\n".join(format_disk_line(network.validators[i]["data_dir"], blocks) for i in active)
         self.add_result("holders", run_checker("holders", "--required", self.max_faults + 1, stdin=lines))
         network.restart_validators(*active)
+
+    def reboot_all_hosts(self, absent: int) -> None:
+        """Models a loss of power after which `absent` stays down until operators resume the chain."""
+        network = self.network
+        present = [index for index in network.list_active_validators() if index != absent]
+        network.kill_validators(absent, *present)
+        halt_start_ms = get_time_ms()
+        network.delete_runtime_records()
+        network.restart_validators(*present)
+        time.sleep(REBOOT_OBSERVATION_S)
+        if any(network.get_readiness(index) == "ready" for index in present):
+            self.failures.append(
+                f"a validator signed after {get_time_ms() - halt_start_ms} ms without `resume`"
+            )
+        network.resume_validators(*present)
+        network.restart_validators(absent)
+        network.wait_until_ready(absent)
 
     def check_record(self) -> None:
         network = self.network
@@ -197,6 +215,8 @@ def run_full_schedule(run: Run) -> None:
     run.begin_step(0, "all have restarted")
     network.wait_until_ready(*active)
     run.begin_step(0, "all are ready")
+    run.begin_step(250, f"all hosts reboot, and {active[-1]} is absent")
+    run.reboot_all_hosts(active[-1])
     run.check_record()
     run.check_load()
 
@@ -222,6 +242,9 @@ def run_overload_schedule(run: Run) -> None:
     network.send_signal(signal.SIGCONT, *paused)
     run.begin_step(82, "kill all")
     run.restart_all_validators()
+    network.wait_until_ready(*range(run.validator_count))
+    run.begin_step(95, "all hosts reboot, and 1 is absent")
+    run.reboot_all_hosts(1)
     run.check_record()
 
 

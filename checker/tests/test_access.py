@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from contextlib import closing
 
 import pytest
-from devnet import BINARY, PROJECT_DIRECTORY, WAIT_TIMEOUT_S, Devnet, wait_until
+from devnet import BINARY, PROJECT_DIRECTORY, WAIT_TIMEOUT_S, Devnet, open_url, wait_until
 from nacl.signing import SigningKey
 
 from delmora_checker.api import BINARY_MEDIA_TYPE, RESULTS_MEDIA_TYPE
@@ -93,7 +93,7 @@ class TlsValidator:
             self.url + path, data, {"Content-Type": content_type, "Accept": accept}
         )
         try:
-            with urllib.request.urlopen(request, timeout=WAIT_TIMEOUT_S, context=context) as response:
+            with open_url(request, timeout=WAIT_TIMEOUT_S, context=context) as response:
                 return response.status, response.read()
         except urllib.error.HTTPError as error:
             return error.code, error.read()

@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from devnet import BINARY, CHECKER, VALIDATOR_COUNT, Devnet, run_checker, wait_until
+from devnet import BINARY, CHECKER, VALIDATOR_COUNT, Devnet, run_checker, run_delmora, wait_until
 
 from delmora_checker.disk import STAGED_BATCH_TAG, TABLE_BYTES, find_stored_slots, read_wal_payloads
 from delmora_checker.durability import parse_blocks
@@ -29,12 +29,21 @@ EXPECTED_EVENTS = (
     "slot lookups unknown",
     "time searches",
     "slot proof responses",
-    "submissions for the old media type: HTTP 406",
     "statement transfers",
     "configuration responses",
-    "repeat receipts",
-    "index extensions",
-    "ids applied again after their retention",
+    "submissions cancelled",
+    "submissions over_quota",
+    "lookups cancelled",
+    "absences of a whole id",
+    "transfers marked",
+)
+VERSION_3_EVENTS = ("repeat receipts", "index extensions", "ids applied again after their retention")
+MIGRATION_EVENTS = (
+    "submissions unmigrated",
+    "imported ids",
+    "markers #MI",
+    "markers #CA",
+    "absences of a whole id",
 )
 
 
@@ -43,14 +52,13 @@ def parse_counts(verify_output: str) -> dict[str, int]:
     return json.loads(verify_output.rstrip().rpartition("\n")[0])["counts"]
 
 
-def list_missing_events(counts: dict[str, int]) -> list[str]:
-    return [name for name in EXPECTED_EVENTS if not counts.get(name)]
+def list_missing_events(counts: dict[str, int], names: tuple[str, ...] = EXPECTED_EVENTS) -> list[str]:
+    return [name for name in names if not counts.get(name)]
 
 
 @pytest.fixture
 def devnet(tmp_path: Path) -> Iterator[Devnet]:
     with closing(Devnet(tmp_path / "devnet")) as network:
-        network.start_network()
         yield network
 
 
@@ -78,10 +86,12 @@ def check_disks(devnet: Devnet, record: Path, damaged_directory: Path) -> None:
 
 
 def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
+    devnet.start_network(20_000, "--permanent-id-quota", 200)
     record = tmp_path / "record"
     record_command = [*CHECKER, "record", record, "--network", devnet.directory, "--rate", 20]
     recorder = devnet.start_process(*record_command)
-    load = devnet.start_process(BINARY, "load", "--dir", devnet.directory, "--rate", 100, "--duration", 600)
+    load_options = ["--rate", 100, "--duration", 600]
+    load = devnet.start_process(BINARY, "load", "--dir", devnet.directory, *load_options)
     devnet.wait_for_slots(16)
 
     devnet.kill_validators(6)
@@ -138,8 +148,51 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
     assert list_missing_events(counts) == []
 
 
+def test_promises_hold_across_the_switch_to_version_4(devnet: Devnet, tmp_path: Path) -> None:
+    def wait_for_events(names: tuple[str, ...]) -> None:
+        wait_until(
+            lambda: not list_missing_events(parse_counts(run_checker("verify", record).stdout), names),
+            f"the record has the events {names}",
+        )
+
+    devnet.start_version_3_network()
+    record, proposal = tmp_path / "record", tmp_path / "switch.json"
+    recorder = devnet.start_process(*CHECKER, "record", record, "--network", devnet.directory, "--rate", 30)
+    devnet.wait_for_slots(80)
+    wait_for_events(VERSION_3_EVENTS)
+
+    network = ("--devnet", devnet.directory)
+    description = run_delmora(
+        "configuration", "propose", *network, "--protocol-version", 4, "--output", proposal
+    )
+    change_hash = description.partition("\nchange_hash ")[2].split()[0]
+    for key_file in devnet.directory.glob("validator-*/validator-key.json"):
+        run_delmora(
+            "configuration",
+            "approve",
+            proposal,
+            *network,
+            "--key-file",
+            key_file,
+            "--change-hash",
+            change_hash,
+        )
+    run_delmora("configuration", "submit", *network, proposal, *tmp_path.glob("switch.approval-*.json"))
+    wait_for_events(MIGRATION_EVENTS)
+    # After a window, only the imports remember the ids of version 3.
+    devnet.wait_for_slots(100)
+
+    recorder.terminate()
+    assert recorder.wait() == 0
+    assert run_checker("audit", record, "--network", devnet.directory).returncode == 0
+    verdict = run_checker("verify", record, "--lost-disks", "none", "--signature-stride", 1)
+    print(verdict.stdout)
+    assert verdict.returncode == 0
+
+
 def test_disk_reader_follows_staged_batches(devnet: Devnet, tmp_path: Path) -> None:
     """One origin with 4,000-byte transfers seals batch groups above the staging threshold of 64 KiB."""
+    devnet.start_network()
     record = tmp_path / "record"
     devnet.start_process(*CHECKER, "record", record, "--network", devnet.directory, "--rate", 1)
     load_options = ["--rate", 400, "--transfer-bytes", 4000, "--home-validator", 0, "--duration", 600]

@@ -127,9 +127,9 @@ def test_applied_transfer_without_a_valid_deadline(
 @pytest.mark.parametrize(
     ("id_number", "attested_id_number", "signer_count", "text"),
     [
-        (1, 1, 2, "its id took effect in [1]"),
-        (9, 9, 1, "attestation signature set has 1 signatures"),
-        (9, 8, 2, "attestation signature set has an invalid signature"),
+        (1, 1, 3, "its id took effect in [1]"),
+        (9, 9, 2, "attestation signature set has 2 signatures"),
+        (9, 8, 3, "attestation signature set has an invalid signature"),
     ],
 )
 def test_false_expiry(
@@ -176,18 +176,6 @@ def test_slot_proof_with_another_commitment(network: FakeNetwork) -> None:
     proof["execution"]["commitment"]["window_start_ms"] += 1
     network.add_event("slot_proof", 3100, requested_slot=2, body=proof)
     assert_only_violation(network.find_violations(), "P6", "contradicts the commitment of slot 2")
-
-
-@pytest.mark.parametrize(
-    ("id_number", "http_status", "labels"), [(9, 406, []), (9, 200, ["api"]), (1, 406, ["P6"])]
-)
-def test_request_for_the_old_media_type_admits_nothing(
-    network: FakeNetwork, id_number: int, http_status: int, labels: list[str]
-) -> None:
-    network.add_event(
-        "old_media_type", 500, transfer=network.create_transfer(id_number), http_status=http_status
-    )
-    assert list(network.find_violations()) == labels
 
 
 @pytest.mark.parametrize(

@@ -3,12 +3,9 @@
 from dataclasses import replace
 
 import pytest
-from fake_network import FakeNetwork, assert_only_violation, format_signatures, format_validator
+from fake_network import FIRST_SLOT, FakeNetwork, assert_only_violation, format_signatures, format_validator
 
 from delmora_checker.encodings import Domain, Json
-
-CHANGE_SLOT = 4
-FIRST_SLOT = 7
 
 
 @pytest.fixture
@@ -21,28 +18,12 @@ def new_validators() -> range:
 def proof(network: FakeNetwork, new_validators: range) -> Json:
     """The recorded proof of a configuration with `new_validators`."""
     amendment = {
-        "first_slot": FIRST_SLOT,
-        "protocol_version": 2,
-        "max_block_bytes": network.genesis.max_block_bytes,
-        "deduplication_window_ms": network.genesis.deduplication_window_ms,
-        "members": [],
         "validator_set": {
             "coin_public_key": "01" * 96,
             "validators": list(map(format_validator, new_validators)),
         },
     }
-    network.history.configurations.append(network.genesis.apply_amendment(amendment))
-    network.extend_chain(FIRST_SLOT + 1)
-    change, anchor = network.create_slot_proof(CHANGE_SLOT), network.create_slot_proof(FIRST_SLOT - 1)
-    proof = {
-        "amendment": amendment,
-        "block_hash": change["certificate"]["block_hash"],
-        "commitment": change["execution"]["commitment"],
-        "header": anchor["header"],
-        "certificate": anchor["certificate"],
-    }
-    network.add_event("configuration_proofs", 8100, proofs=[proof])
-    return proof
+    return network.change_configuration(amendment)
 
 
 pytestmark = pytest.mark.usefixtures("proof")
@@ -110,19 +91,10 @@ def test_execution_votes_of_retired_validators(network: FakeNetwork) -> None:
 
 
 @pytest.mark.parametrize("new_validators", [range(4, 8)])
-@pytest.mark.parametrize(
-    ("slot", "time_ms", "finalized_slot", "labels"),
-    [
-        (FIRST_SLOT - 1, 12_000, FIRST_SLOT - 1, []),
-        (FIRST_SLOT - 1, 11_000, FIRST_SLOT - 1, ["P6"]),
-        (FIRST_SLOT - 1, 12_000, FIRST_SLOT, ["P6"]),
-        (FIRST_SLOT - 2, 12_000, FIRST_SLOT - 1, ["P6"]),
-    ],
-    ids=["halt", "short halt", "no halt", "earlier slot"],
-)
-def test_checkpoint_of_a_retired_quorum(
-    network: FakeNetwork, slot: int, time_ms: int, finalized_slot: int, labels: list[str]
+@pytest.mark.parametrize(("signer_count", "labels"), [(3, []), (2, ["P6"])])
+def test_checkpoint_of_a_retired_set_needs_its_quorum(
+    network: FakeNetwork, signer_count: int, labels: list[str]
 ) -> None:
-    network.add_status(10_900, finalized_slot)
-    network.add_checkpoint(time_ms, slot, network.get_chain_hash(slot), signer_count=3)
+    network.add_status(10_900, FIRST_SLOT)
+    network.add_checkpoint(11_000, 2, network.get_chain_hash(2), signer_count)
     assert list(network.find_violations()) == labels

@@ -46,3 +46,8 @@ def test_altered_amount(network: FakeNetwork, frames: list[Json]) -> None:
 def test_altered_first_head(network: FakeNetwork, frames: list[Json]) -> None:
     frames[0]["start"]["head"]["last_slot"] = 1
     assert_only_violation(network.find_violations(), "statement", "starts from another head")
+
+
+def test_listed_marker(network: FakeNetwork, frames: list[Json]) -> None:
+    frames[1]["entries"]["transfers"][0]["currency"] = "#CA"
+    assert_only_violation(network.find_violations(), "statement", "lists a marker in slot 1")

@@ -8,7 +8,7 @@ from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
 
-from devnet import BINARY, VALIDATOR_COUNT, WAIT_TIMEOUT_S, Devnet, wait_until
+from devnet import BINARY, VALIDATOR_COUNT, WAIT_TIMEOUT_S, Devnet, open_url, wait_until
 
 from delmora_checker.api import BINARY_MEDIA_TYPE
 from delmora_checker.batches import split_batch
@@ -35,9 +35,7 @@ def count_applied_amounts(devnet: Devnet) -> Counter[int]:
     amounts: Counter[int] = Counter()
     for slot in range(1, devnet.get_status_field(0, "finalized_slot") + 1):
         url = f"{devnet.validators[0]['api_url']}/v1/blocks/{slot}"
-        with urllib.request.urlopen(
-            urllib.request.Request(url, headers={"Accept": BINARY_MEDIA_TYPE})
-        ) as response:
+        with open_url(urllib.request.Request(url, headers={"Accept": BINARY_MEDIA_TYPE})) as response:
             block = FinalizedBlock.decode(response.read())
         transfers = (transfer for batch in block.batches for transfer in split_batch(batch))
         for (body, signature, _), outcome in zip(transfers, block.outcomes, strict=True):
@@ -73,14 +71,17 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
         )
         devnet.kill_validators(*range(VALIDATOR_COUNT))
         devnet.restart_validators(*range(VALIDATOR_COUNT))
-        assert run_submission(whole_file, old_date) == 1
-        # A paid id stops the file. Another run may have sent its new body, so that row is open.
-        assert run_submission(whole_file, format_current_date()) == 3
-        assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT // 3 + 1))
+        # The pending renewals may now be paid. The old attempts have expired, so nothing else is.
+        assert run_submission(whole_file, old_date) in (0, 3)
+        assert set(count_applied_amounts(devnet).values()) == {1}
 
         new_date = format_current_date()
         renewals = [start_submission(whole_file, new_date, "--previous-date", old_date) for _ in range(2)]
         assert [renewal.wait(WAIT_TIMEOUT_S) for renewal in renewals] == [0, 0]
         assert run_submission(whole_file, old_date) == 0
         assert run_submission(whole_file, format_current_date(), "--previous-date", old_date) == 0
+        # Without the previous date, the rows are `paid_before_date`, also after a further window.
+        window_end_ms = get_time_ms() + WINDOW_MS
+        wait_until(lambda: get_time_ms() > window_end_ms, "a window passes")
+        assert run_submission(whole_file, format_current_date()) == 1
         assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT + 1))

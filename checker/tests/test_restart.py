@@ -6,7 +6,7 @@ import uuid
 from contextlib import closing
 from pathlib import Path
 
-from devnet import Devnet, wait_until
+from devnet import Devnet, open_url, wait_until
 from nacl.signing import SigningKey
 
 from delmora_checker.configuration import Configuration
@@ -17,7 +17,8 @@ WINDOW_MS = 3_600_000
 
 def test_body_that_outlives_its_index_entry_survives_a_restart(tmp_path: Path) -> None:
     with closing(Devnet(tmp_path / "devnet")) as devnet:
-        devnet.start_network(WINDOW_MS)
+        # Only in version 3 can a body outlive the entry of its id.
+        devnet.start_version_3_network(WINDOW_MS)
         url, transfer_id = devnet.validators[0]["api_url"], str(uuid.uuid4())
         genesis = Configuration.load_genesis(devnet.directory / "genesis.json")
         seed = json.loads((devnet.directory / "members.json").read_bytes())["members"][0]["secret_key"]
@@ -39,12 +40,12 @@ def test_body_that_outlives_its_index_entry_survives_a_restart(tmp_path: Path) -
                 data.encode(),
                 {"Content-Type": "application/json"},
             )
-            with urllib.request.urlopen(request) as response:
+            with open_url(request) as response:
                 return json.load(response)["results"][0]["status"]
 
         def has_conflict() -> bool:
             slot = devnet.get_status_field(0, "finalized_slot")
-            with urllib.request.urlopen(f"{url}/v1/blocks?to={slot}") as response:
+            with open_url(f"{url}/v1/blocks?to={slot}") as response:
                 return any(
                     body["reason"] == "conflict" for line in response for body in json.loads(line)["skipped"]
                 )

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from ..batches import compute_batch_digest, split_batch
-from ..configuration import ConfigurationHistory
+from ..configuration import Configuration, ConfigurationHistory
 from ..encodings import (
     HEADER,
     KEY_BYTES,
@@ -26,6 +26,7 @@ from ..execution import (
     compute_retention_ms,
     encode_statement_step,
 )
+from ..identity import Marker, decode_marker
 from ..record import read_block_bytes
 
 # The index update that a transfer causes if it is applied, followed by its deadline.
@@ -38,6 +39,8 @@ class CheckedBlock:
 
     block: FinalizedBlock | None = None
     candidates: bytes = b""
+    # By index in the block.
+    markers: dict[int, Marker] = field(default_factory=dict)
     statement_steps: dict[int, bytes] = field(default_factory=dict)
     # Empty before protocol version 3.
     salt: bytes = b""
@@ -46,8 +49,9 @@ class CheckedBlock:
     violations: list[tuple[str, str]] = field(default_factory=list)
 
 
-def encode_candidate(body: bytes, slot: int, timestamp_ms: int, window_ms: int) -> bytes:
-    retention_ms = compute_retention_ms(body, timestamp_ms, window_ms)
+def encode_candidate(body: bytes, slot: int, timestamp_ms: int, configuration: Configuration) -> bytes:
+    window_ms = configuration.deduplication_window_ms
+    retention_ms = compute_retention_ms(body, timestamp_ms, window_ms, configuration.protocol_version)
     deadline_ms = compute_deadline_ms(body, window_ms)
     return CANDIDATE.pack(body[:KEY_BYTES], slot, compute_fingerprint(body), retention_ms, deadline_ms)
 
@@ -83,6 +87,9 @@ def check_block(
     try:
         block = FinalizedBlock.decode(read_block_bytes(directory, event))
         digests = [compute_batch_digest(batch) for batch in block.batches]
+        batches = [list(split_batch(batch)) for batch in block.batches]
+        decoded = (decode_marker(transfer.body) for transfers in batches for transfer in transfers)
+        markers = {index: marker for index, marker in enumerate(decoded) if marker}
     except (ValueError, IndexError) as error:
         return CheckedBlock(violations=[("P3", f"is undecodable: {error}")])
     header, certificate = block.header, block.certificate
@@ -90,7 +97,6 @@ def check_block(
     result = CheckedBlock(replace(block, batches=[]), byte_size=HEADER.size + sum(map(len, block.batches)))
 
     own_prefixes = tuple(member.to_bytes(4) for member in own_members)
-    batches = [list(split_batch(batch)) for batch in block.batches]
     bodies: list[bytes] = []
     for transfers in batches:
         for transfer in transfers:
@@ -99,9 +105,9 @@ def check_block(
                 if not configuration.is_signed_by_debtor(transfer):
                     result.violations.append(("P6", f"has a forged transfer at index {len(bodies)}"))
             bodies.append(transfer.body)
-    window_ms = configuration.deduplication_window_ms
+    result.markers = markers
     result.candidates = b"".join(
-        encode_candidate(body, block.slot, header.timestamp_ms, window_ms) for body in bodies
+        encode_candidate(body, block.slot, header.timestamp_ms, configuration) for body in bodies
     )
     result.statement_steps = compute_statement_steps(block, bodies)
     if configuration.protocol_version >= 3:
@@ -124,6 +130,7 @@ def check_block(
         ("P2", compute_batches_root(digests) == header.batches_root, "does not match its batches_root"),
         ("P6", outcomes_root == block.summary.outcomes_root, "does not match its outcomes_root"),
         ("P3", chain_hash == block.chain_hash, "does not match its chain_hash"),
+        ("P6", not markers or configuration.protocol_version >= 4, "has a marker before version 4"),
         ("api", len(set(digests)) == len(digests), "repeats a batch"),
         ("api", result.byte_size <= configuration.max_block_bytes, f"has {result.byte_size} bytes"),
     ]

@@ -30,7 +30,7 @@ class Chain:
         self.report = report
         self.blocks: dict[int, FinalizedBlock] = {}
         self.byte_sizes: dict[int, int] = {}
-        self.ledger = Ledger(self.genesis.deduplication_window_ms, report)
+        self.ledger = Ledger(history, report)
 
     def get_chain_hash(self, slot: int) -> bytes:
         return self.blocks[slot].chain_hash if slot > 0 else self.genesis.network_id
@@ -67,7 +67,7 @@ class Chain:
                 self.report.add_violation(
                     label, f"slot {slot}: {name} contradicts the earlier blocks or proofs"
                 )
-        self.ledger.apply_transfers(block, checked.candidates, start_ms, checked.salt)
+        self.ledger.apply_transfers(block, checked, start_ms)
         self.ledger.append_statement_steps(block, checked.statement_steps, latest.members, checked.salt)
         self.blocks[slot] = block
         self.byte_sizes[slot] = checked.byte_size

@@ -1,27 +1,34 @@
-"""Replays the execution of every block: outcomes, index updates and statement heads."""
+"""Replays the execution of every block: outcomes, index updates, quotas and statement heads."""
 
 import struct
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from ..encodings import (
-    INDEX_UPDATE,
-    KEY_BYTES,
-    Domain,
-    FinalizedBlock,
-    Outcome,
-    compute_hash,
-)
+from ..configuration import ConfigurationHistory
+from ..encodings import INDEX_UPDATE, KEY_BYTES, Domain, FinalizedBlock, Outcome, compute_hash
 from ..execution import EMPTY_STATEMENT_HEAD, advance_statement_head, compute_statements_root
-from .blocks import CANDIDATE
+from ..identity import (
+    IMPORT,
+    IMPORT_ALLOWANCE,
+    IMPORTED_ID,
+    MIGRATED,
+    PERMANENT_MS,
+    IdKind,
+    Marker,
+    compute_range_ms,
+    get_id_kind,
+)
+from .blocks import CANDIDATE, CheckedBlock
 from .report import Report
 
 APPLICATION = struct.Struct(">Q16sQQ")
+# A slot above every real one.
+NO_SLOT = 2**64
 
 
 class Application(NamedTuple):
-    """A body that took effect. `retain_until_ms` includes the extensions of its index entry."""
+    """A body that used its id. `retain_until_ms` includes the extensions of its index entry."""
 
     slot: int
     fingerprint: bytes
@@ -35,12 +42,28 @@ class StatementEntry(NamedTuple):
     head: bytes
 
 
+class IndexUpdates(NamedTuple):
+    new_entries: list[bytes]
+    extensions: list[bytes]
+
+
 class Ledger:
-    def __init__(self, window_ms: int, report: Report) -> None:
-        self.window_ms = window_ms
+    def __init__(self, history: ConfigurationHistory, report: Report) -> None:
+        self.window_ms = history.genesis.deduplication_window_ms
+        self.quota = history.genesis.permanent_id_quota
+        self.version_4_slot = next(
+            (item.first_slot for item in history.configurations if item.protocol_version >= 4), NO_SLOT
+        )
         self.report = report
         # key -> each APPLICATION, oldest first; one bytes object per key bounds the memory for millions.
         self.applications: dict[bytes, bytes] = {}
+        self.imported_entries: dict[bytes, Application] = {}
+        self.marker_codes: dict[bytes, str] = {}
+        # These three are keyed by the first four bytes of a key.
+        self.id_counts: Counter[bytes] = Counter()
+        self.import_counts: Counter[bytes] = Counter()
+        # For each member that needs a migration, the slot of its #MI or NO_SLOT.
+        self.migration_slots: dict[bytes, int] = {}
         self.statements: dict[int, list[StatementEntry]] = defaultdict(list)
         self.salt_seed: bytes | None = None
 
@@ -52,32 +75,111 @@ class Ledger:
         index = bisect_right(entries, slot, key=lambda entry: entry.slot)
         return entries[index - 1].head if index else EMPTY_STATEMENT_HEAD
 
-    def apply_transfers(self, block: FinalizedBlock, candidates: bytes, start_ms: int, salt: bytes) -> None:
+    def needs_migration(self, key: bytes, slot: int) -> bool:
+        """Whether the id of `key` is refused as `unmigrated` after the replayed transfers of `slot`."""
+        return self.migration_slots.get(key[:4], 0) > slot and get_id_kind(key) == IdKind.PERMANENT
+
+    def is_over_quota(self, key: bytes, *, is_marker: bool) -> bool:
+        """Uses the count after all replayed transfers, which never falls."""
+        limit = self.quota if is_marker else self.quota - self.quota // 8
+        return self.id_counts[key[:4]] >= limit and get_id_kind(key) != IdKind.DATED
+
+    def _find_entry(self, key: bytes, start_ms: int) -> Application | None:
+        """Returns the index entry that counts in a slot that starts at `start_ms`."""
+        if key not in self.applications or key in self.imported_entries:
+            return self.imported_entries.get(key)
+        entry = self.list_applications(key)[-1]
+        return entry if entry.retain_until_ms >= start_ms else None
+
+    def apply_transfers(self, block: FinalizedBlock, checked: CheckedBlock, start_ms: int) -> None:
         """Recomputes the outcomes and index updates of `block`, whose slot starts at `start_ms`."""
-        timestamp_ms = block.header.timestamp_ms
-        outcomes = bytearray(len(candidates) // CANDIDATE.size)
-        new_entries, extensions = [], []
-        for index, (key, _, fingerprint, _, deadline_ms) in enumerate(CANDIDATE.iter_unpack(candidates)):
-            earlier = self.applications.get(key, b"")
-            entry = self.list_applications(key)[-1] if earlier else None
-            if deadline_ms < timestamp_ms:
-                outcomes[index] = Outcome.EXPIRED
-            elif deadline_ms > timestamp_ms + self.window_ms:
-                outcomes[index] = Outcome.EARLY
-            elif entry is None or entry.retain_until_ms < start_ms:
-                candidate = candidates[index * CANDIDATE.size : (index + 1) * CANDIDATE.size]
-                self.applications[key] = earlier + candidate[KEY_BYTES:]
-                new_entries.append(candidate[: INDEX_UPDATE.size])
-                if entry:
-                    self.report.counts["ids applied again after their retention"] += 1
-            else:
-                outcomes[index] = Outcome.DUPLICATE if entry.fingerprint == fingerprint else Outcome.CONFLICT
-                if deadline_ms > entry.retain_until_ms:
-                    extended = APPLICATION.pack(*entry._replace(retain_until_ms=deadline_ms))
-                    self.applications[key] = earlier[: -APPLICATION.size] + extended
-                    extensions.append(INDEX_UPDATE.pack(key, entry.slot, entry.fingerprint, deadline_ms))
+        if block.slot == self.version_4_slot:
+            members = [member for member, entries in self.statements.items() if entries]
+            self.migration_slots = {member.to_bytes(4): NO_SLOT for member in members}
+        outcomes, updates = bytearray(), IndexUpdates([], [])
+        for index, offset in enumerate(range(0, len(checked.candidates), CANDIDATE.size)):
+            candidate, marker = (
+                checked.candidates[offset : offset + CANDIDATE.size],
+                checked.markers.get(index),
+            )
+            outcome = self._apply_transfer(block, start_ms, candidate, marker, updates)
+            outcomes.append(outcome)
+            if marker and marker.code == MIGRATED and outcome in (Outcome.MARKED, Outcome.CONFLICT):
+                member = candidate[:4]
+                self.migration_slots[member] = min(self.migration_slots.get(member, 0), block.slot)
         self._check_outcomes(block, outcomes)
-        self._check_index_updates(block, new_entries, extensions, salt)
+        self._check_index_updates(block, updates, checked.salt)
+
+    def _apply_transfer(
+        self,
+        block: FinalizedBlock,
+        start_ms: int,
+        candidate: bytes,
+        marker: Marker | None,
+        updates: IndexUpdates,
+    ) -> Outcome:
+        """Follows the table "Outcomes" of docs/encodings.md."""
+        key, slot, fingerprint, retain_until_ms, deadline_ms = CANDIDATE.unpack(candidate)
+        first_ms, last_ms = deadline_ms - self.window_ms, deadline_ms
+        if slot >= self.version_4_slot:
+            range_start_ms, range_end_ms = compute_range_ms(key, self.window_ms)
+            first_ms, last_ms = max(first_ms, range_start_ms), min(last_ms, range_end_ms)
+        if last_ms < block.header.timestamp_ms:
+            return Outcome.EXPIRED
+        if first_ms > block.header.timestamp_ms:
+            return Outcome.EARLY
+        if entry := self._find_entry(key, start_ms):
+            if last_ms > entry.retain_until_ms:
+                extended = APPLICATION.pack(*entry._replace(retain_until_ms=last_ms))
+                self.applications[key] = self.applications[key][: -APPLICATION.size] + extended
+                updates.extensions.append(INDEX_UPDATE.pack(key, entry.slot, entry.fingerprint, last_ms))
+            return Outcome.DUPLICATE if entry.fingerprint == fingerprint else Outcome.CONFLICT
+        if slot >= self.version_4_slot:
+            if self.needs_migration(key, slot):
+                return Outcome.UNMIGRATED
+            if self.is_over_quota(key, is_marker=marker is not None):
+                return Outcome.OVER_QUOTA
+            if marker and marker.code == IMPORT and not self._import_ids(key, marker, start_ms, updates):
+                return Outcome.OVER_QUOTA
+            self.id_counts[key[:4]] += retain_until_ms == PERMANENT_MS
+        self._add_application(key, slot, candidate[KEY_BYTES:])
+        updates.new_entries.append(candidate[: INDEX_UPDATE.size])
+        if marker:
+            self.marker_codes[key] = marker.code
+            self.report.counts[f"markers {marker.code}"] += 1
+        return Outcome.MARKED if marker else Outcome.APPLIED
+
+    def _add_application(self, key: bytes, slot: int, application: bytes) -> None:
+        if key in self.applications and slot >= self.version_4_slot:
+            message = f"key {key.hex()} takes effect again after slot {self.list_applications(key)[-1].slot}"
+            self.report.add_violation("P6", f"slot {slot}: {message}")
+        elif key in self.applications:
+            self.report.counts["ids applied again after their retention"] += 1
+        self.applications[key] = self.applications.get(key, b"") + application
+
+    def _import_ids(self, own_key: bytes, marker: Marker, start_ms: int, updates: IndexUpdates) -> bool:
+        """Returns False, and changes nothing, if the import exceeds the member's allowance."""
+        member = own_key[:4]
+        if self.migration_slots.get(member) != NO_SLOT:
+            return True
+        entries: dict[bytes, Application] = {}
+        extensions = []
+        for id_bytes, slot, fingerprint in IMPORTED_ID.iter_unpack(marker.payload):
+            key = member + id_bytes
+            if key == own_key or not 0 < slot < self.version_4_slot:
+                continue
+            old = entries.get(key) or self._find_entry(key, start_ms)
+            new = old if old and old.slot >= slot else Application(slot, fingerprint, 0, 0)
+            if (new := new._replace(retain_until_ms=PERMANENT_MS)) != old:
+                entries[key] = new
+                extensions.append(INDEX_UPDATE.pack(key, new.slot, new.fingerprint, PERMANENT_MS))
+        if self.import_counts[member] + len(extensions) > IMPORT_ALLOWANCE:
+            return False
+        self.import_counts[member] += len(extensions)
+        self.report.counts["imported ids"] += len(extensions)
+        self.imported_entries |= entries
+        updates.extensions.extend(extensions)
+        return True
 
     def append_statement_steps(
         self, block: FinalizedBlock, steps: dict[int, bytes], members: list[int], salt: bytes
@@ -103,13 +205,12 @@ class Ledger:
             message = f"has outcome {block.outcomes[index]}, expected {Outcome(expected[index]).name.lower()}"
             self.report.add_violation("P6", f"slot {block.slot}: transfer {index} {message}")
 
-    def _check_index_updates(
-        self, block: FinalizedBlock, new_entries: list[bytes], extensions: list[bytes], salt: bytes
-    ) -> None:
+    def _check_index_updates(self, block: FinalizedBlock, updates: IndexUpdates, salt: bytes) -> None:
+        extensions, encodings = updates.extensions, updates.new_entries + updates.extensions
         self.report.counts["index extensions"] += len(extensions)
-        updates = new_entries + extensions
-        index_hash = compute_hash(len(updates).to_bytes(4) + b"".join(updates) + salt)
-        retain_until_ms = int.from_bytes(max((update[-8:] for update in updates), default=b""))
+        index_hash = compute_hash(len(encodings).to_bytes(4) + b"".join(encodings) + salt)
+        retentions_ms = {int.from_bytes(encoding[-8:]) for encoding in encodings}
+        retain_until_ms = max(retentions_ms - {PERMANENT_MS}, default=0)
         for name, holds in [
             ("index_hash", index_hash == block.summary.index_hash),
             ("index_retain_until_ms", retain_until_ms == block.summary.index_retain_until_ms),

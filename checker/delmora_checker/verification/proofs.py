@@ -22,13 +22,10 @@ from ..encodings import (
     parse_signatures,
 )
 from ..execution import compute_chain_hash, compute_committed_chain_hash, compute_outcomes_leaf
+from ..identity import WHOLE_ID_MS
 from .chain import Chain
-from .liveness import CLOCK_TOLERANCE_MS
 from .report import Report
 from .timeline import Timeline
-
-# The last slot of a set gets a checkpoint from its quorum once the next slot is this old.
-QUORUM_CHECKPOINT_DELAY_MS = 5000
 
 # The domain, the payload, the signatures, and the numbers of the configurations that may have signed.
 SignatureSet = tuple[Domain, bytes, Signatures, tuple[int, ...]]
@@ -49,11 +46,9 @@ class ProofChecker:
         self.signature_sets: dict[SignatureSet, str] = {}
         # The latest configuration that the validator had proved before the request of the current event.
         self.known_configuration = chain.genesis
-        self.event: Json = {}
 
     def set_event(self, event: Json) -> None:
         """Names the response whose proofs are checked next."""
-        self.event = event
         next_slot = self.timeline.get_guaranteed_slot(event) + 1
         self.known_configuration = self.chain.history.get_configuration(next_slot)
 
@@ -73,32 +68,20 @@ class ProofChecker:
         numbers = tuple(configuration.number for configuration in signers)
         signature_set = (domain, payload, parse_signatures(signatures), numbers)
         self.signature_sets.setdefault(signature_set, self.report.source)
-        is_halt_checkpoint = domain == Domain.CHECKPOINT and self._is_halt_checkpoint(
-            int.from_bytes(payload[:8]), len(signatures)
+        # A quorum of a slot's validators proves that slot for ever.
+        if domain == Domain.ATTESTATION or (domain != Domain.COMMIT and len(signatures) < signers[0].quorum):
+            self._check_current_signers(domain, {signer for signer, _ in signature_set[2]})
+
+    def _check_current_signers(self, domain: Domain, signers: set[int]) -> None:
+        """A client that knows `known_configuration` counts only the signers in it or in a later one."""
+        configurations = self.chain.history.configurations
+        is_current = any(
+            len(signers & item.validator_keys.keys()) >= item.get_required_signer_count(domain)
+            for item in configurations[self.known_configuration.number :]
         )
-        if domain != Domain.COMMIT and not is_halt_checkpoint:
-            self._check_attesters(domain, {signer for signer, _ in signature_set[2]})
-
-    def _is_halt_checkpoint(self, slot: int, signer_count: int) -> bool:
-        """A quorum of an ended set proves only its last slot, at a validator that has halted there."""
-        signers, successors = map(self.chain.history.get_configuration, (slot, slot + 1))
-        # Every checkpoint of a single validator has a quorum.
-        if signers.quorum == 1:
-            return True
-        if signer_count < signers.quorum or successors.validator_keys == signers.validator_keys:
-            return False
-        start_ms = self.chain.get_window_start_ms(slot + 1 - self.chain.genesis.window)
-        tips = self.timeline.validator_tips[self.event["validator"]]
-        end_ms: int = min([self.event["time_ms"], *(time_ms for time_ms, tip in tips if tip > slot)])
-        return end_ms - start_ms >= QUORUM_CHECKPOINT_DELAY_MS - CLOCK_TOLERANCE_MS
-
-    def _check_attesters(self, domain: Domain, signers: set[int]) -> None:
-        """A client that knows `known_configuration` accepts f + 1 signatures only from it or a later one."""
-        current = self.chain.history.configurations[self.known_configuration.number :]
-        is_current = any(len(signers & c.validator_keys.keys()) > c.max_faulty for c in current)
         message = f"the {domain.name.lower()} signature set rests on signers of a set that has ended"
         # check_signatures reports a set that is too small.
-        if len(signers) > min(c.max_faulty for c in self.chain.history.configurations):
+        if len(signers) >= min(item.get_required_signer_count(domain) for item in configurations):
             self.report.check_condition(is_current, "P6", message)
 
     def _add_slot_signatures(self, domain: Domain, payload: bytes, signatures: list[Json]) -> None:
@@ -173,8 +156,9 @@ class ProofChecker:
         index = find_leaf_index(receipt["transfer_path"], outcome["transfer_count"])
         return block.slot, Outcome(dict(skipped).get(index, Outcome.APPLIED))
 
-    def check_absence(self, body: bytes, absence: Json) -> None:
-        claim = compute_hash(b"\x09" + body[:KEY_BYTES] + body[EXPIRY_OFFSET : TRANSFER_PREFIX.size])
+    def check_absence(self, body: bytes, absence: Json, *, is_whole_id: bool) -> None:
+        expiry = WHOLE_ID_MS.to_bytes(8) if is_whole_id else body[EXPIRY_OFFSET : TRANSFER_PREFIX.size]
+        claim = compute_hash(b"\x09" + body[:KEY_BYTES] + expiry)
         digest = compute_hash(Domain.ABSENCES.tag + apply_merkle_path(claim, absence["path"], b"\x0a"))
         signers = self.chain.history.configurations[::-1]
         self._add_signatures(Domain.ATTESTATION, digest, absence["signatures"], signers)

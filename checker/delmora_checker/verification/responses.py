@@ -40,8 +40,6 @@ class ResponseChecker:
                     self._check_proof(event)
                 case "slot_proof":
                     self._check_slot_proof(event)
-                case "old_media_type":
-                    self.results.check_old_media_type(event)
                 case "results" | "lookup":
                     self.results.check_results(event)
                 case "slot_lookup":

@@ -31,6 +31,8 @@ def check_statement(event: Json, chain: Chain, proofs: ProofChecker, report: Rep
             report.counts["statement transfers"] += len(entries["transfers"])
             is_consecutive = entries["first_number"] == STATEMENT_HEAD.unpack(head)[0] + 1
             conditions.append((is_consecutive, f"has a gap in its numbers at slot {entries['slot']}"))
+            has_marker = any(transfer["currency"].startswith("#") for transfer in entries["transfers"])
+            conditions.append((not has_marker, f"lists a marker in slot {entries['slot']}"))
             bodies = map(encode_transfer_body, entries["transfers"])
             steps.append(encode_statement_step(entries["slot"], entries["timestamp_ms"], bodies))
             head = advance_statement_head(head, steps[-1])

@@ -20,4 +20,6 @@ mod standard_streams;
 mod state_sync;
 mod stored_data;
 mod support;
+mod upgrade;
+mod upgrade_load;
 mod verify_options;

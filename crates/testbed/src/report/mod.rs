@@ -1,4 +1,4 @@
-//! The figures of a run, computed from its history. `docs/testbed.md` defines each of them.
+//! The figures of a run, computed from its history.
 
 mod chain;
 mod changes;
