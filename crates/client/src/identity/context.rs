@@ -41,13 +41,15 @@ pub(crate) struct Identity {
     members: Mutex<HashMap<MemberId, Arc<MemberState>>>,
 }
 
+type SharedMigration = Shared<BoxFuture<'static, Result<(), Error>>>;
+
 #[derive(Default)]
 pub(super) struct MemberState {
     /// Whether the ledger provably remembers all of the member's ids.
     pub is_migrated: AtomicBool,
     pub history: tokio::sync::Mutex<History>,
     /// The migration that is running.
-    pub migration: Mutex<Option<Shared<BoxFuture<'static, Result<(), Error>>>>>,
+    pub migration: Mutex<Option<SharedMigration>>,
     pub migration_progress: watch::Sender<MigrationProgress>,
 }
 
