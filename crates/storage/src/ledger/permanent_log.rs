@@ -4,7 +4,7 @@ use delmora_types::{ChainState, IndexUpdate, Slot};
 
 use super::shared::Shared;
 use crate::Result;
-use crate::permanent_log::read_permanent_updates;
+use crate::index::KeyListSource;
 
 impl Shared {
     /// Derives the records that a crash has lost. They follow the last flush of the index.
@@ -12,7 +12,7 @@ impl Shared {
         let slots = self.index.get_flushed_slot().next()..=state.get_link().slot;
         if self.index.can_replay_through(*slots.end())
             && let Err(error) =
-                (self.log).recover_records(slots, &|slot| self.read_permanent_updates(slot))
+                (self.log).recover_records(slots, &|slot| self.read_index_updates(slot))
         {
             tracing::warn!(%error, "cannot replay the last blocks into the permanent log");
         }
@@ -25,15 +25,11 @@ impl Shared {
             return Ok(false);
         };
         (self.log).run_rebuild_step(first_slot..=state.get_link().slot, &|slot| {
-            self.read_permanent_updates(slot)
+            self.read_index_updates(slot)
         })
     }
 
-    fn read_permanent_updates(&self, slot: Slot) -> Result<Vec<IndexUpdate>> {
-        read_permanent_updates(
-            &self.read_summary(slot)?,
-            || self.read_block(slot),
-            &self.get_state(),
-        )
+    fn read_index_updates(&self, slot: Slot) -> Result<Vec<IndexUpdate>> {
+        Ok(self.read_key_list(slot)?.1)
     }
 }

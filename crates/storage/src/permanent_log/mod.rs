@@ -19,7 +19,6 @@ use delmora_types::{IndexUpdate, PermanentLog, PermanentRecord, Slot};
 pub use file::PERMANENT_LOG_DIRECTORY;
 use file::{LogFile, list_log_files, measure_record};
 use parking_lot::Mutex;
-pub(crate) use rebuild::read_permanent_updates;
 use rebuild::{ReadUpdates, Rebuild};
 
 use crate::{Directory, Result, StorageError};

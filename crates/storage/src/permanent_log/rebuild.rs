@@ -1,31 +1,12 @@
 //! Derives missing records from the blocks, oldest first.
 
-use std::sync::Arc;
-
-use delmora_types::{
-    ChainState, FinalizedBlock, IndexEntry, IndexUpdate, PermanentLog, PermanentRecord, Slot,
-};
+use delmora_types::{IndexUpdate, PermanentLog, PermanentRecord, Slot};
 
 use super::file::{LogFile, measure_record};
-use crate::{Result, SlotSummary};
+use crate::Result;
 
-/// Returns updates of a slot that include its permanent ones. Fails with `Corrupt` until its block is restored.
+/// Returns the index updates of a slot. Fails with `Corrupt` until its block is restored.
 pub(crate) type ReadUpdates<'a> = &'a dyn Fn(Slot) -> Result<Vec<IndexUpdate>>;
-
-/// Returns the index updates of the slot with `summary`, or none without reading its block if it has
-/// no permanent one. `state` is that of this or a later slot.
-pub(crate) fn read_permanent_updates(
-    summary: &SlotSummary,
-    read_block: impl FnOnce() -> Result<Arc<FinalizedBlock>>,
-    state: &ChainState,
-) -> Result<Vec<IndexUpdate>> {
-    if (summary.execution)
-        .is_none_or(|execution| execution.index_retain_until_ms != IndexEntry::PERMANENT)
-    {
-        return Ok(Vec::new());
-    }
-    Ok(read_block()?.list_index_updates(state.get_configuration().get_parameters()))
-}
 
 /// The records after one file. They are of this chain only if that file is.
 pub(super) struct Rebuild {

@@ -9,7 +9,9 @@ const SLOT_COUNT: u64 = 1_000;
 
 fn create_machine(slot_count: u64, window_ms: u64) -> Machine {
     Machine {
-        chain: Box::leak(Box::new(ModelChain::generate(1, slot_count, window_ms))),
+        chain: Box::leak(Box::new(ModelChain::generate_version_3(
+            1, slot_count, window_ms, 0,
+        ))),
         ..Machine::new(MemoryFileSystem::new(1), false)
     }
 }

@@ -55,7 +55,7 @@ fn index_that_is_missing_old_ahead_or_foreign_is_restored_before_it_answers() {
 
 #[test]
 fn absence_is_attested_from_history_and_not_across_its_gap() {
-    let chain = Box::leak(Box::new(ModelChain::generate(1, 400, 2_000)));
+    let chain = Box::leak(Box::new(ModelChain::generate_version_3(1, 400, 2_000, 0)));
     let [complete, synced] = [1, 2].map(|seed| Machine {
         chain,
         ..Machine::new(MemoryFileSystem::new(seed), true)
@@ -113,7 +113,7 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
 /// A copy of a running validator has each file from another moment.
 #[test]
 fn any_mix_of_stale_index_files_yields_the_right_outcomes() {
-    let chain = Box::leak(Box::new(ModelChain::generate(1, 260, 20_000)));
+    let chain = Box::leak(Box::new(ModelChain::generate_version_3(1, 260, 20_000, 0)));
     let source = Machine {
         chain,
         ..Machine::new(MemoryFileSystem::new(1), false)
@@ -174,7 +174,7 @@ fn index_of_a_fork_that_is_ahead_of_the_archive_is_discarded() {
 /// Returns a machine of a chain with a short window, and one of its fork.
 fn create_forked_machines(has_cold_store: bool) -> [Machine; 2] {
     [0, 1].map(|offset_ms| Machine {
-        chain: Box::leak(Box::new(ModelChain::generate_fork(
+        chain: Box::leak(Box::new(ModelChain::generate_version_3(
             1, 300, 2_000, offset_ms,
         ))),
         ..Machine::new(MemoryFileSystem::new(offset_ms), has_cold_store)

@@ -219,7 +219,7 @@ fn bad_sector_keeps_every_wal_file() {
 /// Returns a machine whose segments, history and statements await their upload.
 fn prepare_uploads() -> (Machine, Ledger) {
     let mut machine = Machine::new(MemoryFileSystem::new(1), true);
-    machine.chain = Box::leak(Box::new(ModelChain::generate(1, 200, 2_000)));
+    machine.chain = Box::leak(Box::new(ModelChain::generate_version_3(1, 200, 2_000, 0)));
     let mut ledger = machine.fill_ledger(100);
     machine.chain.append_through(&mut ledger, 200).unwrap();
     for task in [

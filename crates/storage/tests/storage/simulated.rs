@@ -31,6 +31,19 @@ pub static CHAIN: LazyLock<ModelChain> =
 pub static OTHER_CHAIN: LazyLock<ModelChain> =
     LazyLock::new(|| ModelChain::generate(2, 50, WINDOW_MS));
 
+fn deal_genesis(seed: u64, deduplication_window_ms: u64, protocol_version: u32) -> Genesis {
+    let parameters = Parameters {
+        window: 4,
+        deduplication_window_ms: Some(deduplication_window_ms),
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    let network = deal_network(seed, parameters, &[("region", "127.0.0.1:1"); 4], 2).unwrap();
+    network
+        .with_protocol_version(protocol_version)
+        .unwrap()
+        .genesis
+}
+
 /// A chain of permanent ids, whose blocks each repeat one earlier transfer.
 pub struct ModelChain {
     pub genesis: Genesis,
@@ -43,6 +56,20 @@ impl ModelChain {
         Self::generate_fork(seed, slot_count, deduplication_window_ms, 0)
     }
 
+    /// Its ids leave the window and become history.
+    pub fn generate_version_3(
+        seed: u64,
+        slot_count: u64,
+        deduplication_window_ms: u64,
+        time_offset_ms: u64,
+    ) -> Self {
+        Self::generate_blocks(
+            deal_genesis(seed, deduplication_window_ms, 3),
+            slot_count,
+            time_offset_ms,
+        )
+    }
+
     /// Chains that differ only in `time_offset_ms` share their genesis and no block.
     pub fn generate_fork(
         seed: u64,
@@ -50,14 +77,14 @@ impl ModelChain {
         deduplication_window_ms: u64,
         time_offset_ms: u64,
     ) -> Self {
-        let parameters = Parameters {
-            window: 4,
-            deduplication_window_ms: Some(deduplication_window_ms),
-            ..Parameters::new(GENESIS_TIME_MS)
-        };
-        let genesis = deal_network(seed, parameters, &[("region", "127.0.0.1:1"); 4], 2)
-            .unwrap()
-            .genesis;
+        Self::generate_blocks(
+            deal_genesis(seed, deduplication_window_ms, 4),
+            slot_count,
+            time_offset_ms,
+        )
+    }
+
+    fn generate_blocks(genesis: Genesis, slot_count: u64, time_offset_ms: u64) -> Self {
         let mut ledger = MemoryLedger::new(&genesis);
         let append_block = |slot: u64| {
             let timestamp_ms = GENESIS_TIME_MS + 250 * slot + time_offset_ms;
