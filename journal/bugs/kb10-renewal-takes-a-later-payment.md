@@ -39,3 +39,5 @@ Test: `an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confir
 
 A late payment under an earlier date first confirmed the next date's row too, because rule I3 compared only timestamps. The earlier deadline in its receipt now gives `paid_before_date`:
 `a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file`.
+
+**Limit.** If two dates of one reference are pending together and the later one wins, both commands confirm it, because a later attempt is a renewal. Nothing is paid twice. The tester's script for two dates in a halt shows it.
