@@ -5,8 +5,9 @@
 //! After every other step of the index it covers the next few, in turn.
 
 use delmora_storage::LedgerReader;
-use delmora_types::{AbsenceClaim, Assertion, HistoryAnswer, Slot};
+use delmora_types::{AbsenceClaim, Assertion, HistoryAnswer, IndexEntry, Slot};
 
+use crate::chain::Chain;
 use crate::queue::NodeIndex;
 use crate::violation::require;
 use crate::{Simulation, Verdict};
@@ -45,6 +46,28 @@ fn check_claims(
     Ok(())
 }
 
+/// I6: an index that answers has every entry of the permanent log.
+fn check_permanent_entries(node: NodeIndex, reader: &LedgerReader, chain: &Chain) -> Verdict {
+    let numbers = 1..=reader.get_state().get_permanent_log().record_count;
+    let records = numbers.filter_map(|number| chain.find_permanent_record(number));
+    let keys = Vec::from_iter(
+        records
+            .flat_map(|record| record.updates)
+            .map(|update| update.key),
+    );
+    for (key, entry) in keys
+        .iter()
+        .zip(reader.look_up_transfers(&keys).unwrap_or_default())
+    {
+        require!(
+            entry.is_some_and(|entry| entry.retain_until_ms == IndexEntry::PERMANENT),
+            ExactlyOnce,
+            "node {node} has lost the permanent entry of {key:?}"
+        );
+    }
+    Ok(())
+}
+
 impl Simulation {
     /// Call it after each step that can change the index of `node`.
     pub(crate) fn check_absences(&mut self, node: NodeIndex) -> Verdict {
@@ -59,6 +82,7 @@ impl Simulation {
         ));
         let audit = &mut self.nodes[node].absence_audit;
         if std::mem::replace(&mut audit.audited_gaps, gaps) != gaps {
+            check_permanent_entries(node, &reader, &self.chain)?;
             return check_claims(node, &reader, applied);
         }
         let start = audit.next_index;

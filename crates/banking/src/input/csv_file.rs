@@ -157,7 +157,11 @@ fn check_last_value(
     let (value, rest) = (iter_field_sources(source, record).last()).unwrap_or_default();
     let is_quoted = (rest.trim().strip_prefix('"')).is_some_and(|rest| rest.ends_with('"'));
     let is_amount = matches!(column, Column::Amount | Column::AmountMinor);
-    if is_quoted || column == Column::Currency || (is_amount && options.control_sum.is_some()) {
+    // A cut inside a doubled quotation mark looks complete. In an id, the whole file would pay that row again.
+    if (is_quoted && column != Column::Id)
+        || column == Column::Currency
+        || (is_amount && options.control_sum.is_some())
+    {
         return Ok(());
     }
     Err(format!(

@@ -97,6 +97,16 @@ proptest! {
     }
 }
 
+#[test]
+fn a_cut_inside_a_doubled_quotation_mark_of_an_id_is_refused() {
+    let complete = "creditor_member,currency,amount,id\n1,EUR,5,\"TV-27\"\"-1\"\n";
+    parse_rows(complete, &get_default_options()).unwrap();
+    assert_refused(
+        &complete[..complete.len() - "\"-1\"\n".len()],
+        "the file may be cut",
+    );
+}
+
 /// KB11.
 #[test]
 fn a_cut_in_the_amount_of_a_single_row_is_refused() {

@@ -96,9 +96,17 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Detector::Schedule(restore_from_a_lying_neighbour),
             Invariant::Agreement,
         ),
-        Mutation::AcceptOmittedKeyList
-        | Mutation::FetchOneWindowOfKeyLists
-        | Mutation::SkipPermanentRecordCheck => (
+        // No entry of version 4 outlives its block by more than one window, unless it is permanent.
+        Mutation::FetchOneWindowOfKeyLists => (
+            Detector::Schedule(|scenario| {
+                restore_from_a_lying_neighbour(Scenario {
+                    protocol_version: 3,
+                    ..scenario
+                })
+            }),
+            Invariant::ExactlyOnce,
+        ),
+        Mutation::AcceptOmittedKeyList | Mutation::SkipPermanentRecordCheck => (
             Detector::Schedule(restore_from_a_lying_neighbour),
             Invariant::ExactlyOnce,
         ),

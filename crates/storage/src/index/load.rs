@@ -153,12 +153,12 @@ impl DiskIndex {
         gaps
     }
 
-    /// Loads the first updates that a gap needs and `source` has, and returns their number.
-    fn refill_slot(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
+    /// Loads the first updates of the permanent log that a gap needs and `source` has, and returns their number.
+    pub(crate) fn refill_from_log(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
         let tip = self.get_manifest().tip;
-        let (logged_gaps, gaps): (Vec<_>, _) =
-            (self.list_gaps().into_iter()).partition(|(gap, ..)| gap.is_logged(&tip));
-        for (_, missing, _) in logged_gaps {
+        for (_, missing, _) in
+            (self.list_gaps().into_iter()).filter(|(gap, ..)| gap.is_logged(&tip))
+        {
             if let Some((first_slot, updates)) = source.read_logged_updates(Slot(missing.last))? {
                 let slots = Interval {
                     first: first_slot.0,
@@ -168,6 +168,16 @@ impl DiskIndex {
                 return Ok(Some(updates.len() as u64));
             }
         }
+        Ok(None)
+    }
+
+    /// Loads the first updates that a gap needs and `source` has, and returns their number.
+    fn refill_slot(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
+        if let Some(update_count) = self.refill_from_log(source)? {
+            return Ok(Some(update_count));
+        }
+        let (tip, mut gaps) = (self.get_manifest().tip, self.list_gaps());
+        gaps.retain(|(gap, ..)| !gap.is_logged(&tip));
         for (_, missing, _) in &gaps {
             let slot = Slot(missing.last);
             let (link, updates) = match source.read_key_list(slot) {

@@ -163,7 +163,10 @@ impl LedgerReader {
         last_number: u64,
         records: &[PermanentRecord],
     ) -> Result<()> {
-        self.0.log.restore_records(last_number, records)
+        self.0.log.restore_records(last_number, records)?;
+        // Execution may wait for these entries, and the background refill pauses between its steps.
+        while self.0.index.refill_from_log(&*self.0)?.is_some() {}
+        Ok(())
     }
 
     /// Returns the sizes of the permanent log.
