@@ -88,15 +88,29 @@ impl Simulation {
     /// Deletes every live table of the index of `validator`, which is down.
     pub fn delete_index_tables(&mut self, validator: ValidatorIndex) {
         self.trace(format_args!("v{validator} loses its index tables"));
+        self.delete_files(validator, Store::Index.into(), ".table");
+    }
+
+    /// Deletes the permanent log of `validator`, which is down.
+    pub fn delete_permanent_log(&mut self, validator: ValidatorIndex) {
+        self.trace(format_args!("v{validator} loses its permanent log"));
+        self.delete_files(
+            validator,
+            delmora_storage::PERMANENT_LOG_DIRECTORY,
+            ".records",
+        );
+    }
+
+    fn delete_files(&mut self, validator: ValidatorIndex, directory_name: &str, suffix: &str) {
         let root = self.nodes[validator.to_usize()].disk.file_system.get_root();
-        let directory = root.get_subdirectory(Store::Index.into());
-        let delete_tables = || {
+        let directory = root.get_subdirectory(directory_name);
+        let delete_matching = || {
             (directory.list_files()?.iter())
-                .filter(|name| name.ends_with(".table"))
+                .filter(|name| name.ends_with(suffix))
                 .try_for_each(|name| directory.remove_file(name))?;
             directory.sync_entries()
         };
-        delete_tables().expect("the disk works");
+        delete_matching().expect("the disk works");
     }
 
     /// Inverts one byte of the record of `slot`, wherever `validator` stores it.

@@ -21,6 +21,7 @@ use crate::fault_cases::lost_quorum::{
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
 use crate::fault_cases::state_sync::{
     restore_among_f_plus_1_byzantine_peers, restore_from_a_lying_neighbour,
+    restore_the_permanent_log_from_a_lying_neighbour,
 };
 use crate::support::{
     BOOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
@@ -106,7 +107,11 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             }),
             Invariant::ExactlyOnce,
         ),
-        Mutation::AcceptOmittedKeyList | Mutation::SkipPermanentRecordCheck => (
+        Mutation::SkipPermanentRecordCheck => (
+            Detector::Schedule(restore_the_permanent_log_from_a_lying_neighbour),
+            Invariant::ExactlyOnce,
+        ),
+        Mutation::AcceptOmittedKeyList => (
             Detector::Schedule(restore_from_a_lying_neighbour),
             Invariant::ExactlyOnce,
         ),

@@ -81,6 +81,28 @@ fn restore_after_wipes(scenario: Scenario, hold_ms: u64, min_rejected_count: u64
     Ok(())
 }
 
+/// The cold store is down, so only peers have the old records. The nearest one forges them.
+pub fn restore_the_permanent_log_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
+    let mut scenario = shorten_windows(scenario);
+    (scenario.region_count, scenario.slots_per_segment) = (2, 8);
+    scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::FalseHistory)];
+    let mut simulation = start_network(scenario, 4 * WINDOW_MS)?;
+    let outage = simulation.start_fault(Fault::ColdStoreOutage(LAGGARD.into()))?;
+    let crash = simulation.start_fault(Fault::Crash(LAGGARD.into(), Crash::Kill))?;
+    simulation.delete_permanent_log(LAGGARD);
+    simulation.delete_index_tables(LAGGARD);
+    simulation.end_fault(crash)?;
+    simulation.require_progress(LAGGARD.into())?;
+    let crash = simulation.start_fault(Fault::Crash(LAGGARD.into(), Crash::Kill))?;
+    simulation.delete_permanent_log(LAGGARD);
+    let rejected_count = simulation.get_event_count(Event::SyncReplyRejected);
+    simulation.end_fault(crash)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_event_count(Event::SyncReplyRejected) > rejected_count);
+    simulation.end_fault(outage)?;
+    simulation.require_full_recovery()
+}
+
 /// `f + 1` validators lie about the history, as they may once their set has ended. Only safety is required.
 pub fn restore_among_f_plus_1_byzantine_peers(scenario: Scenario) -> Verdict {
     let mut scenario = shorten_windows(scenario);
