@@ -10,3 +10,5 @@
 **Test.** `test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_status`. Three tests that expected `INDETERMINATE` from a check now expect `DUPLICATE`.
 
 **Cost.** Such a check reads about two windows of the debtor's statement.
+
+**Superseded.** The Python client is now a [binding of the Rust client](../python-binding.md), and the code of this fix is gone.

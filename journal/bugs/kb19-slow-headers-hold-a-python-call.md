@@ -9,3 +9,5 @@
 **Test.** `test_single_bytes_do_not_extend_a_timeout`.
 
 **Cost.** A response that is slower than 100 kB/s for longer than the budget fails. The client names `httpcore`, which httpx already installs, as a dependency.
+
+**Superseded.** The Python client is now a [binding of the Rust client](../python-binding.md), and the code of this fix is gone.

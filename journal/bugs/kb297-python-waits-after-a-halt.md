@@ -6,3 +6,5 @@
 - **Rejected.** Ending the wait when another validator resolves a later request: a bank with one request has no such result.
 - **Test.** `test_a_request_waits_for_the_backlog_of_a_halt_only_at_a_validator_with_results`. On its simulated clock the request leaves 7 s after the halt, and without the fix after 30 s. It replaces the expected failure, which polled only twice.
 - **Cost.** A request that is over 6 s deep in a backlog is sent to a second validator, unless the first resolves another of that client's.
+
+**Superseded.** The Python client is now a [binding of the Rust client](../python-binding.md), and the code of this fix is gone.

@@ -11,3 +11,5 @@
 **Remaining difference.** Python checks the form of a block's index extensions, but not their hash. It neither returns nor stores them, and the check would hash every transfer again.
 
 **Cost.** Python verifies two more slot proofs for each statement stream. A state file that 0.3.1 stored with such a space now stops Python too; the error says to delete it.
+
+**Superseded.** The Python client is now a [binding of the Rust client](../python-binding.md), and the code of this fix is gone.

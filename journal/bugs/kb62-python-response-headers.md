@@ -7,3 +7,5 @@
 **Fix.** The transport drops every response header but `Retry-After` before httpx's client sees it.
 
 **Test.** `test_headers.py`. The tester's script passes. There is no cost.
+
+**Superseded.** The Python client is now a [binding of the Rust client](../python-binding.md), and the code of this fix is gone.

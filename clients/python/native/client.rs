@@ -12,14 +12,12 @@ use delmora_client::{
 use delmora_types::{MemberId, Slot, TransferBody, TransferKey, ValidatorIndex};
 use futures_util::TryFutureExt;
 use pyo3::prelude::*;
-use tokio::sync::Mutex;
 
 use crate::connection::Connection;
 use crate::errors::{build_value_error, convert_client_error};
 use crate::genesis::Verifier;
 use crate::receipt::Origin;
 use crate::results::Answer;
-use crate::runtime::ProcessLocal;
 use crate::signing::{SecretKeys, find_secret_key, load_secret_keys};
 use crate::stream::{Follower, Stream};
 use crate::submission::{convert_open_error, submit_transfers};
@@ -64,13 +62,6 @@ impl Client {
                     .collect::<PyResult<Vec<_>>>()
             },
         )
-    }
-
-    fn open_stream(&self, follower: Follower) -> Stream {
-        Stream {
-            connection: self.connection.clone(),
-            follower: ProcessLocal::new(follower),
-        }
     }
 }
 
@@ -306,7 +297,11 @@ impl Client {
         let follower = self
             .get_client(py)?
             .follow_blocks(Slot(from_slot), to_slot.map(Slot));
-        Ok(self.open_stream(Follower::Blocks(Arc::new(Mutex::new(follower)))))
+        Stream::start(
+            py,
+            self.connection.clone(),
+            Follower::Blocks(follower.into()),
+        )
     }
 
     fn open_statement(
@@ -318,6 +313,10 @@ impl Client {
     ) -> PyResult<Stream> {
         let (client, member) = (self.get_client(py)?, extract_member("member", member)?);
         let follower = client.follow_statement(member, Slot(from_slot), to_slot.map(Slot));
-        Ok(self.open_stream(Follower::Statement(Arc::new(Mutex::new(follower)))))
+        Stream::start(
+            py,
+            self.connection.clone(),
+            Follower::Statement(follower.into()),
+        )
     }
 }

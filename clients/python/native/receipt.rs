@@ -126,6 +126,11 @@ impl Receipt {
         format!("<Receipt of slot {}>", self.receipt.header.slot)
     }
 
+    /// A copy through `__reduce__` would lose the origin.
+    fn __deepcopy__(slf: Py<Self>, _memo: &Bound<'_, PyAny>) -> Py<Self> {
+        slf
+    }
+
     fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (Vec<u8>,))> {
         Ok((slf.get_type().getattr("decode")?, (slf.get().encode()?,)))
     }

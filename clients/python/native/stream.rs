@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use delmora_client::{BlockFollower, StatementFollower};
+use delmora_client::{BlockFollower, Error, StatementFollower};
 use delmora_types::api::StatementPart;
 use delmora_types::{FinalizedBlock, Outcome};
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::Instant;
 
 use crate::connection::Connection;
 use crate::errors::convert_client_error;
@@ -15,16 +17,62 @@ use crate::runtime::ProcessLocal;
 use crate::task::Task;
 use crate::transfer::{EncodedBody, SignedTransfer};
 
-#[derive(Clone)]
+/// How many items are verified ahead, while Python processes earlier ones.
+const PREFETCH_COUNT: usize = 8;
+
 pub enum Follower {
-    Blocks(Arc<Mutex<BlockFollower>>),
-    Statement(Arc<Mutex<StatementFollower>>),
+    Blocks(Box<BlockFollower>),
+    Statement(Box<StatementFollower>),
 }
+
+enum Content {
+    Block(Box<FinalizedBlock>),
+    Part(StatementPart),
+}
+
+/// A result of the follower, and its time.
+type Message = (Instant, Result<Option<Content>, Error>);
 
 #[pyclass(frozen, generic, module = "delmora._native")]
 pub struct Stream {
-    pub connection: Arc<Connection>,
-    pub follower: ProcessLocal<Follower>,
+    connection: Arc<Connection>,
+    receiver: ProcessLocal<Arc<Mutex<mpsc::Receiver<Message>>>>,
+    /// Dropping it stops the follower.
+    _producer: Task,
+}
+
+impl Stream {
+    pub fn start(
+        py: Python<'_>,
+        connection: Arc<Connection>,
+        follower: Follower,
+    ) -> PyResult<Self> {
+        let (sender, receiver) = mpsc::channel(PREFETCH_COUNT);
+        Ok(Self {
+            connection,
+            receiver: ProcessLocal::new(Arc::new(Mutex::new(receiver))),
+            _producer: Task::spawn(py, produce_items(follower, sender), |_, ()| Ok(()))?,
+        })
+    }
+}
+
+async fn produce_items(mut follower: Follower, sender: mpsc::Sender<Message>) -> PyResult<()> {
+    while let Ok(permit) = sender.reserve().await {
+        let result = match &mut follower {
+            Follower::Blocks(blocks) => (blocks.next_block().await)
+                .map(|block| block.map(|block| Content::Block(block.into()))),
+            Follower::Statement(parts) => {
+                (parts.next_part().await).map(|part| part.map(Content::Part))
+            }
+        };
+        let has_item = matches!(result, Ok(Some(_)));
+        permit.send((Instant::now(), result));
+        if !has_item {
+            // The next attempt starts once the consumer has taken this result.
+            let _ = sender.reserve_many(PREFETCH_COUNT).await;
+        }
+    }
+    Ok(())
 }
 
 /// The last slot that an item covers, and the item.
@@ -67,24 +115,28 @@ fn build_part(py: Python<'_>, part: StatementPart) -> PyResult<Item> {
 impl Stream {
     /// Returns whether a parent process opened this stream.
     fn is_inherited(&self) -> bool {
-        self.follower.get_value().is_none()
+        self.receiver.get_value().is_none()
     }
 
     /// The task returns the next item with its last slot, or `None` at the end of the range.
     fn fetch_item(&self, py: Python<'_>) -> PyResult<Task> {
         self.connection.get_session(py)?;
-        let follower = self.follower.get_value().cloned();
-        match follower.expect("an inherited stream is opened again") {
-            Follower::Blocks(follower) => Task::spawn(
-                py,
-                async move { (follower.lock().await.next_block().await).map_err(convert_client_error) },
-                |py, block| block.map(|block| build_block(py, block)).transpose(),
-            ),
-            Follower::Statement(follower) => Task::spawn(
-                py,
-                async move { (follower.lock().await.next_part().await).map_err(convert_client_error) },
-                |py, part| part.map(|part| build_part(py, part)).transpose(),
-            ),
-        }
+        let receiver = self.receiver.get_value().cloned();
+        let receiver = receiver.expect("an inherited stream is opened again");
+        let started_at = Instant::now();
+        let future = async move {
+            while let Some((time, result)) = receiver.lock().await.recv().await {
+                // A failure from before this call may have ended since.
+                if result.is_ok() || time >= started_at {
+                    return result.map_err(convert_client_error);
+                }
+            }
+            Err(PyRuntimeError::new_err("the follower has panicked"))
+        };
+        Task::spawn(py, future, |py, content| match content {
+            Some(Content::Block(block)) => build_block(py, *block).map(Some),
+            Some(Content::Part(part)) => build_part(py, part).map(Some),
+            None => Ok(None),
+        })
     }
 }

@@ -65,6 +65,7 @@ pub async fn submit_transfers(
                         .migrate_member(member, &secret_keys[&member])
                         .await;
                     entry.insert((result, Instant::now()));
+                    answered_at = Some(Instant::now());
                 }
                 match &migrations[&member] {
                     // A validator that lags may not have executed the migration yet.

@@ -133,6 +133,24 @@ def test_bounded_follower_reports_its_last_failure(devnet, start_proxy):
             list(client.follow_blocks(1, 1))
 
 
+def test_a_failure_between_two_calls_of_a_follower_is_not_raised(devnet, start_proxy):
+    failure_times = []
+
+    def fail_until_recovery(_path):
+        if is_recovered:
+            return None
+        failure_times.append(time.monotonic())
+        return httpx.Response(503)
+
+    is_recovered = False
+    with devnet.create_client(start_proxy(intercept_path=fail_until_recovery), timeout_s=1) as client:
+        follower = client.follow_blocks(1, 1)
+        # After its timeout, the follower sends no request until the next call.
+        wait_until(lambda: failure_times and time.monotonic() > failure_times[-1] + 2)
+        is_recovered = True
+        assert [block.header.slot for block in follower] == [1]
+
+
 def test_endless_follower_logs_a_timeout_and_continues(devnet, start_proxy, caplog):
     def fail_until_warning(_path):
         return None if "still waiting for slot 1" in caplog.text else httpx.Response(503)

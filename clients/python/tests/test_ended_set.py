@@ -3,6 +3,7 @@
 import json
 import pickle
 from contextlib import closing, suppress
+from copy import deepcopy
 from hashlib import sha256
 from types import SimpleNamespace
 
@@ -70,7 +71,7 @@ def scene(tmp_path_factory):
                 with (directory / "client").open("w") as file:
                     client.write_receipts(file, [decoded])
             for name, proofs in [
-                ("function", [proof]),
+                ("function", [deepcopy(proof)]),
                 ("copy", read_receipts(devnet.genesis, directory / "function")),
                 ("unanchored", [decoded]),
             ]:
