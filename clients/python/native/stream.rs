@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use delmora_client::{BlockFollower, Error, StatementFollower};
 use delmora_types::api::StatementPart;
-use delmora_types::{FinalizedBlock, Outcome};
+use delmora_types::{FinalizedBlock, Hash, Header, Outcome, Transfer};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
@@ -25,8 +26,26 @@ pub enum Follower {
     Statement(Box<StatementFollower>),
 }
 
-enum Content {
-    Block(Box<FinalizedBlock>),
+struct ExpandedBlock {
+    header: Header,
+    parent_chain_hash: Hash,
+    chain_hash: Hash,
+    transfers: Vec<(Transfer, Outcome)>,
+}
+
+async fn expand_block(block: FinalizedBlock) -> ExpandedBlock {
+    let outcomes = block.iter_outcomes();
+    ExpandedBlock {
+        header: *block.block.get_header(),
+        parent_chain_hash: block.parent_chain_hash,
+        chain_hash: block.link.chain_hash,
+        transfers: Vec::from_iter(outcomes.map(|(item, outcome)| (item.to_transfer(), outcome))),
+    }
+}
+
+enum Content<B = JoinHandle<ExpandedBlock>> {
+    /// Giving each transfer its bundle path costs as much as verifying it, so each block gets a task.
+    Block(B),
     Part(StatementPart),
 }
 
@@ -60,7 +79,7 @@ async fn produce_items(mut follower: Follower, sender: mpsc::Sender<Message>) ->
     while let Ok(permit) = sender.reserve().await {
         let result = match &mut follower {
             Follower::Blocks(blocks) => (blocks.next_block().await)
-                .map(|block| block.map(|block| Content::Block(block.into()))),
+                .map(|block| block.map(|block| Content::Block(tokio::spawn(expand_block(block))))),
             Follower::Statement(parts) => {
                 (parts.next_part().await).map(|part| part.map(Content::Part))
             }
@@ -78,21 +97,21 @@ async fn produce_items(mut follower: Follower, sender: mpsc::Sender<Message>) ->
 /// The last slot that an item covers, and the item.
 type Item = (u64, Py<PyAny>);
 
-fn build_block(py: Python<'_>, block: FinalizedBlock) -> PyResult<Item> {
+fn build_block(py: Python<'_>, block: ExpandedBlock) -> PyResult<Item> {
     let package = py.import("delmora")?;
     let outcome_class = package.getattr("Outcome")?;
     let (mut applied, mut skipped) = (Vec::new(), Vec::new());
-    for (transfer, outcome) in block.iter_outcomes() {
-        let transfer = SignedTransfer::wrap_transfer(py, transfer.to_transfer())?;
+    for (transfer, outcome) in block.transfers {
+        let transfer = SignedTransfer::wrap_transfer(py, transfer)?;
         match outcome {
             Outcome::Applied => applied.push(transfer),
             _ => skipped.push((transfer, outcome_class.call1((outcome as u8,))?)),
         }
     }
-    let header = build_header(py, block.block.get_header())?;
-    let (parent_hash, hash) = (block.parent_chain_hash.0, block.link.chain_hash.0);
+    let header = build_header(py, &block.header)?;
+    let (parent_hash, hash) = (block.parent_chain_hash.0, block.chain_hash.0);
     let item = package.call_method1("Block", (header, parent_hash, hash, applied, skipped))?;
-    Ok((block.link.slot.0, item.unbind()))
+    Ok((block.header.slot.0, item.unbind()))
 }
 
 fn build_part(py: Python<'_>, part: StatementPart) -> PyResult<Item> {
@@ -123,18 +142,25 @@ impl Stream {
         self.connection.get_session(py)?;
         let receiver = self.receiver.get_value().cloned();
         let receiver = receiver.expect("an inherited stream is opened again");
+        let build_panic_error = || PyRuntimeError::new_err("the follower has panicked");
         let started_at = Instant::now();
         let future = async move {
             while let Some((time, result)) = receiver.lock().await.recv().await {
                 // A failure from before this call may have ended since.
                 if result.is_ok() || time >= started_at {
-                    return result.map_err(convert_client_error);
+                    return Ok(match result.map_err(convert_client_error)? {
+                        Some(Content::Block(task)) => {
+                            Some(Content::Block(task.await.map_err(|_| build_panic_error())?))
+                        }
+                        Some(Content::Part(part)) => Some(Content::Part(part)),
+                        None => None,
+                    });
                 }
             }
-            Err(PyRuntimeError::new_err("the follower has panicked"))
+            Err(build_panic_error())
         };
         Task::spawn(py, future, |py, content| match content {
-            Some(Content::Block(block)) => build_block(py, *block).map(Some),
+            Some(Content::Block(block)) => build_block(py, block).map(Some),
             Some(Content::Part(part)) => build_part(py, part).map(Some),
             None => Ok(None),
         })
