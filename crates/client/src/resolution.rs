@@ -101,7 +101,7 @@ pub enum PaymentStatus {
     Conflict,
     /// A cancel marker used its id, or the id of its renewal.
     Cancelled,
-    /// Equal content took effect with its id before its first date. It is unpaid.
+    /// Equal content took effect with its id before its first date, or under an earlier date. It is unpaid.
     PaidBeforeDate,
     /// The attempt's deadline passed before it took effect.
     Expired {

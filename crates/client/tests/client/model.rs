@@ -207,7 +207,10 @@ fn check_answers(network: &MockNetwork, log: &Log) -> HashSet<PaymentStatus> {
             _ if transfer.is_marker() => false,
             PaymentStatus::Conflict => transfer.get_amount_minor() != question.amount_minor,
             _ if transfer.get_amount_minor() != question.amount_minor => false,
-            PaymentStatus::PaidBeforeDate => *timestamp_ms < question.first_date_ms,
+            PaymentStatus::PaidBeforeDate => {
+                *timestamp_ms < question.first_date_ms
+                    || transfer.get_expires_at_ms() < question.first_date_ms + WINDOW_MS * 7 / 8
+            }
             _ => true,
         };
         assert!(is_true, "{question:?} is not {status:?}");

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_types::file::{FileMode, FormatVersion, create_json};
-use delmora_types::{Genesis, MemberKey, print_diagnostic};
+use delmora_types::{Genesis, IdLimits, MemberKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
@@ -37,8 +37,10 @@ pub struct DevnetOptions {
     pub member_count: Option<u32>,
     /// Number of backup leader views.
     pub backup_views: Option<u32>,
-    /// How long validators remember an applied id.
+    /// The period in which a dated id is valid.
     pub deduplication_window_ms: Option<u64>,
+    /// The number of permanent ids that each member may use.
+    pub permanent_id_quota: Option<u64>,
     /// The first of `2 * validator_count` ports. By default free ports are selected.
     pub base_port: Option<u16>,
     /// Whether links have the reference delays.
@@ -100,6 +102,12 @@ fn resolve_validator_count(options: &DevnetOptions, directory: &Path) -> Result<
                 .deduplication_window_ms
                 .unwrap_or(0) as usize,
         ),
+        (
+            "--permanent-id-quota",
+            options.permanent_id_quota.map(|quota| quota as usize),
+            (genesis.get_parameters().permanent_id_quota).unwrap_or(IdLimits::DEFAULT.quota)
+                as usize,
+        ),
     ] {
         let requested = requested.unwrap_or(existing);
         ensure!(
@@ -143,10 +151,10 @@ async fn supervise_network(
     directory: &Path,
     has_demo: bool,
 ) -> Result<()> {
-    let resumption = resume::resume_validators(network);
+    let mut resumption = std::pin::pin!(resume::resume_validators(network));
     tokio::select! {
         result = network.wait_until_ready() => result?,
-        result = resumption => result?,
+        result = &mut resumption => result?,
     }
     write_devnet_file(network, directory)?;
     print_diagnostic!(
@@ -167,6 +175,7 @@ async fn supervise_network(
     tokio::select! {
         result = demo::run_demo(&deployment), if has_demo => result,
         result = report_exits => result,
+        result = resumption => result,
     }
 }
 
@@ -190,6 +199,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         parameters: ChainParameters {
             backup_views: options.backup_views,
             deduplication_window_ms: options.deduplication_window_ms,
+            permanent_id_quota: options.permanent_id_quota,
             ..ChainParameters::default()
         },
         validator_config: options.validator_config,

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::Surge;
+use super::surge::{MAX_RATE, Surge};
 
 /// Smallest generated transfer: the fixed fields, two accounts and the signature.
 pub const MIN_TRANSFER_BYTES: usize = 161;
@@ -13,7 +13,6 @@ pub const MIN_TRANSFER_BYTES: usize = 161;
 pub const MAX_TRANSFER_BYTES: usize = MIN_TRANSFER_BYTES + 4096;
 /// UUIDv7 timestamps have 48 bits.
 const MAX_START_TIME_MS: u64 = 1 << 47;
-pub(super) const MAX_RATE: f64 = 1_000_000.0;
 const MAX_BANK_COUNT: u32 = 10_000;
 /// The report stores arrival times as `u32` milliseconds.
 const MAX_RUN_MS: u64 = 24 * 3_600_000;
@@ -22,9 +21,9 @@ const MAX_RUN_MS: u64 = 24 * 3_600_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum IdFormat {
-    /// UUIDv7: ordered by time, as the clients generate them.
+    /// UUIDv7: dated ids, as the clients generate them.
     UuidV7,
-    /// UUIDv4: uniformly distributed, the worst case for the transfer index.
+    /// UUIDv4: permanent ids, uniformly distributed, the worst case for the transfer index.
     #[default]
     Random,
 }
@@ -64,9 +63,6 @@ pub struct Workload {
     pub shared_home: Option<SharedHome>,
     /// Number of validators that each bank knows.
     pub known_validators: usize,
-    /// Ignored. The saved histories of release 0.4.0 have it.
-    #[serde(skip_serializing)]
-    pub failover_strategy: Option<String>,
     /// After each such period without a result, the bank itself sends a transfer to one more of its validators.
     pub resend_after_ms: Option<u64>,
     /// At this interval, each bank looks up transfers that have been without a result for as long.
@@ -103,7 +99,6 @@ impl Default for Workload {
             shared_home: None,
             follow_statements: false,
             known_validators: 3,
-            failover_strategy: None,
             resend_after_ms: None,
             poll_interval_ms: None,
             conflict_percent: 0.0,

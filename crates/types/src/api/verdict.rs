@@ -40,7 +40,10 @@ impl EvidenceVerifier for (&Configuration, &dyn Verifier) {
     }
 
     fn get_switch_slot(&self) -> Option<Slot> {
-        (self.0.get_protocol_version() >= 4).then(|| self.0.get_first_slot())
+        self.0
+            .get_rules()
+            .has_permanent_ids()
+            .then(|| self.0.get_first_slot())
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
@@ -138,20 +141,24 @@ impl IdUse {
         if self.expires_at_ms == claim.expires_at_ms || claim.key.get_kind() != IdKind::Permanent {
             return Verdict::Finalized;
         }
-        let date_ms = first_date_ms.or_else(|| {
-            (![0, AbsenceClaim::UNKNOWN_EXPIRY].contains(&claim.expires_at_ms))
-                .then(|| compute_implied_date_ms(claim.expires_at_ms, parameters))
-        });
-        // If the signer's clock is ahead, an attempt is stamped before its own date. Its deadline then shows
-        // that date, although a stated deadline of an earlier payment can be as late.
-        let precedes_date = |date_ms: u64| {
-            let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
-            let lead_ms = date_ms.saturating_sub(self.timestamp_ms);
-            lead_ms > 0
-                && self.expires_at_ms != deadline_ms
-                && (self.expires_at_ms < deadline_ms || lead_ms > MAX_CLOCK_LEAD_MS)
+        let date_ms = match (first_date_ms, claim.expires_at_ms) {
+            (Some(date_ms), _) => date_ms,
+            (None, 0 | AbsenceClaim::UNKNOWN_EXPIRY) => return Verdict::Finalized,
+            (None, deadline_ms) => compute_implied_date_ms(deadline_ms, parameters),
         };
-        match date_ms.is_some_and(precedes_date) {
+        let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
+        let precedes_date = if self.timestamp_ms < date_ms {
+            // If the signer's clock is ahead, an attempt is stamped before its own date. Its deadline then
+            // shows that date, although a stated deadline of an earlier payment can be as late.
+            self.expires_at_ms < deadline_ms
+                || self.expires_at_ms > deadline_ms
+                    && date_ms - self.timestamp_ms > MAX_CLOCK_LEAD_MS
+        } else {
+            // Yesterday's payment can take effect today. Without a stated date it looks like a retry.
+            first_date_ms.is_some()
+                && (1..deadline_ms.min(claim.expires_at_ms)).contains(&self.expires_at_ms)
+        };
+        match precedes_date {
             true => Verdict::Duplicate,
             false => Verdict::Finalized,
         }
