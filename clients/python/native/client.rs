@@ -55,7 +55,10 @@ impl Client {
             py,
             future.map_err(convert_client_error),
             move |py, answers| {
-                let build_result = |answer: T| answer.into().build_result(py, &origin);
+                let build_result = |answer: T| {
+                    py.check_signals()?;
+                    answer.into().build_result(py, &origin)
+                };
                 answers
                     .into_iter()
                     .map(build_result)

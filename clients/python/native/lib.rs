@@ -15,6 +15,7 @@ mod network;
 mod receipt;
 mod receipt_reader;
 mod receipt_writer;
+mod records;
 mod results;
 mod runtime;
 mod signing;

@@ -9,12 +9,12 @@ use delmora_client::ProofVerifier;
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{Header, Slot, Transfer};
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::PyType;
 
 use crate::connection::Connection;
 use crate::errors::build_verification_error;
 use crate::genesis::Verifier;
+use crate::records::RecordClass;
 use crate::transfer::SignedTransfer;
 
 /// What the lines of one receipts file have proved so far.
@@ -56,14 +56,17 @@ pub fn build_proof(
 }
 
 pub fn build_header<'py>(py: Python<'py>, header: &Header) -> PyResult<Bound<'py, PyAny>> {
-    static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-    CLASS.import(py, "delmora", "Header")?.call1((
-        header.slot.0,
-        header.proposer.0,
-        header.timestamp_ms,
-        header.batches_root.0,
-        header.anchor.0,
-    ))
+    static HEADER: RecordClass = RecordClass::new("delmora", "Header");
+    HEADER.build_instance(
+        py,
+        (
+            header.slot.0,
+            header.proposer.0,
+            header.timestamp_ms,
+            header.batches_root.0,
+            header.anchor.0,
+        ),
+    )
 }
 
 #[pymethods]

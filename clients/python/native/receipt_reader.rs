@@ -1,29 +1,38 @@
 //! Yields the receipts of a file once they are proved.
 
 use std::collections::{HashMap, VecDeque};
+use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::RawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_banking::receipt_file::{LineVerifier, is_torn_line, iter_receipt_lines};
 use delmora_types::{Fingerprints, Receipt, Transfer};
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
 
 use crate::errors::build_verification_error;
 use crate::genesis::Verifier;
 use crate::receipt::{Origin, Proof, SourceFile, build_proof};
 
-/// A raw binary file of Python, so that Ctrl-C interrupts the read of a pipe.
-struct PythonFile(Py<PyAny>);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-impl Read for PythonFile {
+/// A file in non-blocking mode, so that Ctrl-C interrupts the wait for a pipe.
+struct InterruptibleFile(File);
+
+impl Read for InterruptibleFile {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        Python::attach(|py| {
-            let data = self.0.bind(py).call_method1("read", (buffer.len(),))?;
-            let data = data.cast_into::<PyBytes>().map_err(PyErr::from)?;
-            data.as_bytes().read(buffer)
-        })
+        loop {
+            match self.0.read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    Python::try_attach(|py| py.check_signals()).transpose()?;
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                result => return result,
+            }
+        }
     }
 }
 
@@ -117,8 +126,7 @@ impl ReceiptReader {
 
     fn convert_error(&self, error: anyhow::Error) -> PyErr {
         match error.downcast::<io::Error>() {
-            Ok(error) if error.get_ref().is_some_and(|cause| cause.is::<PyErr>()) => error.into(),
-            Ok(error) => build_verification_error(format_args!("{}: {error}", self.name)),
+            Ok(error) => error.into(),
             Err(error) => build_verification_error(error.context(self.name.clone())),
         }
     }
@@ -127,11 +135,13 @@ impl ReceiptReader {
 #[pymethods]
 impl ReceiptReader {
     #[new]
-    fn new(genesis: &Verifier, file: Py<PyAny>, name: String) -> PyResult<Self> {
+    fn new(genesis: &Verifier, descriptor: RawFd, name: String) -> PyResult<Self> {
+        let file = (File::options().read(true).custom_flags(libc::O_NONBLOCK))
+            .open(format!("/dev/fd/{descriptor}"))?;
         let base_verifier = genesis.get_verifier()?;
         Ok(Self {
             name,
-            lines: Box::new(iter_receipt_lines(PythonFile(file))),
+            lines: Box::new(iter_receipt_lines(InterruptibleFile(file))),
             line_verifier: LineVerifier::new(base_verifier.get_genesis()),
             file: Arc::new(SourceFile {
                 verifier: base_verifier.create_file_verifier().into(),

@@ -7,6 +7,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::PyType;
 
 use crate::receipt::{Origin, build_proof};
+use crate::records::{RecordClass, get_enum_member};
 
 /// The state of one transfer.
 #[derive(Clone)]
@@ -39,11 +40,14 @@ impl Answer {
     }
 
     pub fn build_result(self, py: Python<'_>, origin: &Origin) -> PyResult<Py<PyAny>> {
-        static RESULT: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        static RESULT: RecordClass = RecordClass::new("delmora", "Result");
         static STATUS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         macro_rules! get_status {
             ($name:literal) => {
-                (STATUS.import(py, "delmora", "Status")?).getattr(pyo3::intern!(py, $name))?
+                get_enum_member(
+                    STATUS.import(py, "delmora", "Status")?,
+                    pyo3::intern!(py, $name),
+                )?
             };
         }
         let status = match self.status {
@@ -64,7 +68,7 @@ impl Answer {
         let (transfer, receipt) = other_use.take_if(|_| is_finalized).unzip();
         let is_final = self.status.is_final();
         let fields = (status, transfer, receipt, self.reason, other_use, is_final);
-        (RESULT.import(py, "delmora", "Result")?.call1(fields)).map(Bound::unbind)
+        RESULT.build_instance(py, fields).map(Bound::unbind)
     }
 }
 

@@ -7,6 +7,7 @@ use delmora_types::api::StatementPart;
 use delmora_types::{FinalizedBlock, Hash, Header, Outcome, Transfer};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use crate::connection::Connection;
 use crate::errors::convert_client_error;
 use crate::receipt::build_header;
+use crate::records::RecordClass;
 use crate::runtime::ProcessLocal;
 use crate::task::Task;
 use crate::transfer::{EncodedBody, SignedTransfer};
@@ -98,35 +100,35 @@ async fn produce_items(mut follower: Follower, sender: mpsc::Sender<Message>) ->
 type Item = (u64, Py<PyAny>);
 
 fn build_block(py: Python<'_>, block: ExpandedBlock) -> PyResult<Item> {
-    let package = py.import("delmora")?;
-    let outcome_class = package.getattr("Outcome")?;
+    static BLOCK: RecordClass = RecordClass::new("delmora", "Block");
+    static OUTCOMES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let outcomes = OUTCOMES.import(py, "delmora.records", "OUTCOMES")?;
     let (mut applied, mut skipped) = (Vec::new(), Vec::new());
     for (transfer, outcome) in block.transfers {
         let transfer = SignedTransfer::wrap_transfer(py, transfer)?;
         match outcome {
             Outcome::Applied => applied.push(transfer),
-            _ => skipped.push((transfer, outcome_class.call1((outcome as u8,))?)),
+            _ => skipped.push((transfer, outcomes.get_item(outcome as u8)?)),
         }
     }
     let header = build_header(py, &block.header)?;
     let (parent_hash, hash) = (block.parent_chain_hash.0, block.chain_hash.0);
-    let item = package.call_method1("Block", (header, parent_hash, hash, applied, skipped))?;
+    let item = BLOCK.build_instance(py, (header, parent_hash, hash, applied, skipped))?;
     Ok((block.header.slot.0, item.unbind()))
 }
 
 fn build_part(py: Python<'_>, part: StatementPart) -> PyResult<Item> {
-    let (package, mut slots) = (py.import("delmora")?, Vec::new());
+    static SLOT: RecordClass = RecordClass::new("delmora", "StatementSlot");
+    static PART: RecordClass = RecordClass::new("delmora", "StatementPart");
+    let mut slots = Vec::new();
     for slot in part.iter_slots() {
         let bodies = slot.transfers.iter();
         let bodies = Vec::from_iter(bodies.map(|body| EncodedBody(body.to_unsigned_transfer())));
         let fields = (slot.slot.0, slot.timestamp_ms, slot.first_number, bodies);
-        slots.push(package.call_method1("StatementSlot", fields)?);
+        slots.push(SLOT.build_instance(py, fields)?);
     }
     let last_slot = part.get_last_slot().0;
-    let item = package.call_method1(
-        "StatementPart",
-        (slots, last_slot, part.get_next_start_ms()),
-    )?;
+    let item = PART.build_instance(py, (slots, last_slot, part.get_next_start_ms()))?;
     Ok((last_slot, item.unbind()))
 }
 

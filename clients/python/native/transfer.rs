@@ -7,17 +7,21 @@ use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyInt, PyString, PyType};
+use pyo3::types::{PyBytes, PyInt, PyList, PyString, PyType};
 
 use crate::errors::{build_value_error, build_verification_error};
+use crate::records::{RecordClass, get_enum_member};
 
-fn get_uuid_class(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
-    static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-    CLASS.import(py, "uuid", "UUID")
-}
+static UUID: RecordClass = RecordClass::new("uuid", "UUID");
+static TRANSFER: RecordClass = RecordClass::new("delmora", "Transfer");
 
 pub fn build_uuid(py: Python<'_>, id: [u8; 16]) -> PyResult<Bound<'_, PyAny>> {
-    get_uuid_class(py)?.call1((py.None(), id))
+    static SAFETY: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    let is_safe = get_enum_member(
+        SAFETY.import(py, "uuid", "SafeUUID")?,
+        intern!(py, "unknown"),
+    )?;
+    UUID.build_instance(py, (u128::from_be_bytes(id), is_safe))
 }
 
 fn build_field_error(name: &str, value: &Bound<'_, PyAny>, expected: &str) -> PyErr {
@@ -25,7 +29,7 @@ fn build_field_error(name: &str, value: &Bound<'_, PyAny>, expected: &str) -> Py
 }
 
 pub fn extract_id(id: &Bound<'_, PyAny>) -> PyResult<[u8; 16]> {
-    if !id.is_instance(get_uuid_class(id.py())?)? {
+    if !id.is_instance(UUID.get_class(id.py())?)? {
         let expected = "a UUID; derive_transfer_id converts a reference";
         return Err(build_field_error("id", id, expected));
     }
@@ -70,16 +74,16 @@ pub fn extract_body(transfer: &Bound<'_, PyAny>) -> PyResult<TransferBody> {
     })
 }
 
-/// Converts each item of `iterable`. Ctrl-C interrupts it.
+/// Converts each item of `list`. Ctrl-C interrupts it. A generator would run bytecode: see [`crate::records`].
 pub fn extract_items<'py, T>(
-    iterable: &Bound<'py, PyAny>,
+    list: &Bound<'py, PyAny>,
     mut extract_item: impl FnMut(&Bound<'py, PyAny>) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
-    let extract_next = |item: PyResult<_>| {
-        iterable.py().check_signals()?;
-        extract_item(&item?)
+    let extract_next = |item| {
+        list.py().check_signals()?;
+        extract_item(&item)
     };
-    iterable.try_iter()?.map(extract_next).collect()
+    list.cast::<PyList>()?.iter().map(extract_next).collect()
 }
 
 #[pyfunction]
@@ -152,18 +156,19 @@ impl EncodedBody {
 
     /// Return the `Transfer` with these fields.
     fn decode_body<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-        let (body, fields) = (self.get_fields().to_body(), PyDict::new(py));
-        fields.set_item(intern!(py, "id"), build_uuid(py, body.id)?)?;
-        fields.set_item(intern!(py, "debtor_member"), body.debtor_member.0)?;
-        fields.set_item(intern!(py, "creditor_member"), body.creditor_member.0)?;
-        fields.set_item(intern!(py, "amount_minor"), body.amount_minor)?;
-        fields.set_item(intern!(py, "expires_at_ms"), body.expires_at_ms)?;
-        fields.set_item(intern!(py, "currency"), body.currency)?;
-        fields.set_item(intern!(py, "debtor_account"), body.debtor_account)?;
-        fields.set_item(intern!(py, "creditor_account"), body.creditor_account)?;
-        fields.set_item(intern!(py, "remittance"), body.remittance)?;
-        (CLASS.import(py, "delmora", "Transfer")?).call((), Some(&fields))
+        let body = self.get_fields().to_body();
+        let fields = (
+            body.debtor_member.0,
+            body.creditor_member.0,
+            body.amount_minor,
+            body.currency,
+            build_uuid(py, body.id)?,
+            body.expires_at_ms,
+            body.debtor_account,
+            body.creditor_account,
+            body.remittance,
+        );
+        TRANSFER.build_instance(py, fields)
     }
 
     /// Return whether the bodies are equal apart from `expires_at_ms`.

@@ -136,8 +136,8 @@ def test_bounded_follower_reports_its_last_failure(devnet, start_proxy):
 def test_a_failure_between_two_calls_of_a_follower_is_not_raised(devnet, start_proxy):
     failure_times = []
 
-    def fail_until_recovery(_path):
-        if is_recovered:
+    def fail_until_recovery(path):
+        if is_recovered or not path.startswith("/v1/blocks"):
             return None
         failure_times.append(time.monotonic())
         return httpx.Response(503)

@@ -1,6 +1,7 @@
 """Signals, threads, fork, exit and panics. Most cases run in an interpreter of their own."""
 
 import fcntl
+import gc
 import os
 import signal
 import subprocess
@@ -10,9 +11,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from devnet import SAMPLES
+from devnet import SAMPLES, build_transfer
 
-from delmora import UnavailableError, _native
+from delmora import UnavailableError, _native, sign_transfers
 from delmora.tasks import Waiter, run_coroutine
 
 PRELUDE = """
@@ -95,7 +96,7 @@ def test_an_interrupted_follower_continues_without_a_gap(start_script):
         import signal
 
         def interrupt_wait(_number, frame):
-            if frame.f_code.co_name in ("wait_for_task", "__init__"):
+            if frame.f_code.co_name in ("wait_for_task", "_fetch_item"):
                 interruptions.append(frame.f_code.co_name)
                 raise KeyboardInterrupt
 
@@ -203,6 +204,35 @@ def test_exit_with_open_clients_and_running_calls_is_clean(start_script, silent_
         time.sleep(0.2)
     """
     assert [read_output(process) for process in [start_script(source) for _ in range(8)]] == ["True\n"] * 8
+
+
+def test_no_bytecode_runs_below_a_native_frame(devnet):
+    """It could release the GIL, and the exit of the interpreter would then unwind a daemon thread through Rust."""
+    native_calls, nested_functions = [], []
+
+    def record_event(frame, event, function):
+        if event == "call" and any(native_calls):
+            nested_functions.append(frame.f_code.co_qualname)
+        elif event == "c_call":
+            owner = type(getattr(function, "__self__", None))
+            native_calls.append("delmora" in f"{function.__module__} {owner.__module__}")
+        elif event in ("c_return", "c_exception") and native_calls:
+            native_calls.pop()
+
+    with devnet.create_client() as client:
+        # A collection could run the finalizers of other tests.
+        gc.disable()
+        sys.setprofile(record_event)
+        try:
+            transfers = sign_transfers(devnet.genesis, (build_transfer() for _ in range(2)), devnet.secret_keys)
+            slot = client.submit_transfers(iter(transfers))[0].receipt.header.slot
+            client.check_transfers(transfer.decode_body() for transfer in transfers)
+            client.cancel_transfers(0, (transfer.id for transfer in transfers))
+            assert [*client.follow_blocks(slot, slot), *client.follow_statement(0, slot, slot)]
+        finally:
+            sys.setprofile(None)
+            gc.enable()
+    assert nested_functions == []
 
 
 def test_a_panic_is_an_exception(devnet):

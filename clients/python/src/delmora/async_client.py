@@ -101,7 +101,7 @@ class AsyncClient:
 
     async def check_transfers(self, transfers: Iterable[Transfer]) -> list[Result]:
         """Look up each transfer and its renewal, and compare the content. Nothing is submitted."""
-        return await self._waiter.run_task(self._client.check_transfers(transfers))
+        return await self._waiter.run_task(self._client.check_transfers(list(transfers)))
 
     async def renew_transfers(
         self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes]
@@ -111,14 +111,14 @@ class AsyncClient:
         Any other transfer gets the result that prevents that. A dated id whose range has ended is replaced by one that
         is derived from it. Repeating the call with the same `transfers` never pays twice.
         """
-        return await self._waiter.run_task(self._client.renew_transfers(transfers, expires_at_ms, secret_keys))
+        return await self._waiter.run_task(self._client.renew_transfers(list(transfers), expires_at_ms, secret_keys))
 
     async def cancel_transfers(self, debtor_member: int, ids: Iterable[UUID]) -> list[Result]:
         """Make sure that no attempt with one of `ids` takes effect later. The client needs the debtor's key.
 
         A result is CANCELLED, or FINALIZED if the payment came first. The payment is open unless `is_final`.
         """
-        return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, ids, self._secret_keys))
+        return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, list(ids), self._secret_keys))
 
     async def migrate_member(self, member: int) -> None:
         """Import the ids that `member` used before protocol version 4. The client needs its key.

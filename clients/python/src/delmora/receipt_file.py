@@ -96,7 +96,7 @@ def read_receipts(genesis: Genesis, path: str | os.PathLike[str], *, include_mar
     """
     with open(path, "rb", buffering=0) as file:
         try:
-            proofs = _native.ReceiptReader(genesis, file, os.fsencode(path).decode(errors="replace"))
+            proofs = _native.ReceiptReader(genesis, file.fileno(), os.fsencode(path).decode(errors="replace"))
             yield from (proof for proof in proofs if include_markers or not proof[0].is_marker)
         finally:
             emit_log_records()

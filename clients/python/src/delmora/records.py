@@ -1,4 +1,4 @@
-"""What the calls return. The native module builds these classes from their fields in order."""
+"""What the calls return. The native module sets the fields of these classes in order, without `__init__`."""
 
 from dataclasses import dataclass
 from enum import Enum, IntEnum
@@ -36,6 +36,9 @@ class Outcome(IntEnum):
     MARKED = 5
     OVER_QUOTA = 6
     UNMIGRATED = 7
+
+
+OUTCOMES = tuple(Outcome)
 
 
 @dataclass(frozen=True, slots=True)

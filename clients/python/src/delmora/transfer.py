@@ -16,6 +16,7 @@ UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 class Transfer:
     """The body of a transfer. A debtor's `id` takes effect at most once."""
 
+    # `EncodedBody.decode_body` depends on the order of the fields.
     debtor_member: int
     creditor_member: int
     amount_minor: int
@@ -39,7 +40,7 @@ def sign_transfers(
     genesis: Genesis, transfers: Iterable[Transfer], secret_keys: Mapping[int, bytes]
 ) -> list[SignedTransfer]:
     """Like `Transfer.sign` for each transfer, with one signature for up to 128 transfers of a debtor."""
-    return _native.sign_transfers(genesis, transfers, secret_keys)
+    return _native.sign_transfers(genesis, list(transfers), secret_keys)
 
 
 def convert_date(value_date: date | datetime) -> int:
