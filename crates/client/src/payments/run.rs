@@ -48,6 +48,8 @@ struct Item {
     was_submitted: bool,
 }
 
+type ItemResult = (Item, PaymentResult);
+
 impl Item {
     fn build_query(&self, parameters: &Parameters) -> Result<Query, Error> {
         let (payment, id) = (&self.payment, self.payment.get_key().id);
@@ -75,13 +77,10 @@ pub(super) struct Run<'a, K, V> {
     get_secret_key: K,
     visit: V,
     /// The items whose dated id has expired, with that result.
-    ended: Vec<(Item, PaymentResult)>,
+    ended: Vec<ItemResult>,
     open_count: usize,
     /// Bounded by `MAX_OPEN_COUNT`.
-    results: (
-        UnboundedSender<(Item, PaymentResult)>,
-        UnboundedReceiver<(Item, PaymentResult)>,
-    ),
+    results: (UnboundedSender<ItemResult>, UnboundedReceiver<ItemResult>),
 }
 
 impl<'a, K, V, E> Run<'a, K, V>
