@@ -90,7 +90,9 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
     record = tmp_path / "record"
     record_command = [*CHECKER, "record", record, "--network", devnet.directory, "--rate", 20]
     recorder = devnet.start_process(*record_command)
-    load_options = ["--rate", 100, "--duration", 600]
+    # Dated ids keep the load independent of the quota.
+    (scenario := tmp_path / "scenario.toml").write_text('load.id_format = "uuid-v7"')
+    load_options = ["--scenario", scenario, "--rate", 100, "--duration", 600]
     load = devnet.start_process(BINARY, "load", "--dir", devnet.directory, *load_options)
     devnet.wait_for_slots(16)
 

@@ -61,7 +61,7 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
         old_date, window_end_ms = format_current_date(), get_time_ms() + WINDOW_MS
         assert run_submission(first_third, old_date) == 0
 
-        # The second third is pending when its deadline passes, and the last third is never sent.
+        # The second third is pending when its deadline passes, and the last third is not sent before.
         devnet.send_signal(signal.SIGSTOP, 4, 5, 6)
         assert run_submission(two_thirds, old_date, "--timeout", 2) == 3
         wait_until(lambda: get_time_ms() > window_end_ms, "the old deadline passes")
@@ -71,9 +71,11 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
         )
         devnet.kill_validators(*range(VALIDATOR_COUNT))
         devnet.restart_validators(*range(VALIDATOR_COUNT))
-        # The pending renewals may now be paid. The old attempts have expired, so nothing else is.
-        assert run_submission(whole_file, old_date) in (0, 3)
-        assert set(count_applied_amounts(devnet).values()) == {1}
+        # The renewals were pending through the restart, and the expired attempts pay nothing.
+        wait_until(lambda: devnet.get_status_field(0, "state") == "ready", "validator 0 is ready")
+        wait_until(lambda: len(count_applied_amounts(devnet)) == ROW_COUNT, "the renewals are paid")
+        assert run_submission(whole_file, old_date) == 0
+        assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT + 1))
 
         new_date = format_current_date()
         renewals = [start_submission(whole_file, new_date, "--previous-date", old_date) for _ in range(2)]

@@ -55,7 +55,8 @@ class ResultChecker:
             self.report.check_condition(
                 encode_key(result) == encode_key(transfer), "api", "it names another key"
             )
-            if event.get("forged"):
+            # A validator checks its limits before the signature.
+            if event.get("forged") and status not in ("over_quota", "unmigrated"):
                 self.report.check_condition(
                     status in ("rejected", "overloaded"), "P6", "its signature is forged"
                 )

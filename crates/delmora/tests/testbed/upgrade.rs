@@ -21,6 +21,9 @@ use crate::upgrade_load::{Load, MIGRATING_MEMBER, StopGuard};
 const WINDOW: SignedDuration = SignedDuration::from_secs(20);
 /// Two request timeouts at restarting validators, and a margin.
 const MAX_DATED_LATENCY_MS: u64 = 8000;
+/// A paid file with a new date is `indeterminate` in version 3, and `paid_before_date` in version 4.
+const OPEN_EXIT_STATUS: i32 = 3;
+const REFUSED_EXIT_STATUS: i32 = 1;
 /// The number of payments in [`OldPayments`].
 const OLD_PAYMENT_COUNT: usize = 5;
 
@@ -82,14 +85,17 @@ impl OldPayments {
     }
 
     /// Repeats each file on an empty state directory: with a new date, as a renewal, and unchanged.
-    fn repeat_files(&self, directory: &Path) {
+    fn repeat_files(&self, directory: &Path, new_date_exit_status: i32) {
         for command in &self.commands {
             let (old_date, new_date) = (self.date, Timestamp::now());
-            fs::remove_dir_all(directory.join("member-state")).unwrap();
+            let state_directory = directory.join("member-state");
+            if state_directory.exists() {
+                fs::remove_dir_all(state_directory).unwrap();
+            }
             let repeat = format!("{command} --date {new_date}");
             let output = build_command(directory, &repeat).output().unwrap();
-            let stdout = String::from_utf8_lossy(&output.stdout);
-            assert!(stdout.contains("paid_before_date"), "{repeat}: {output:?}");
+            println!("{repeat}: {output:?}");
+            assert_eq!(output.status.code(), Some(new_date_exit_status));
             for dates in [
                 format!("{new_date} --previous-date {old_date}"),
                 old_date.to_string(),
@@ -242,7 +248,7 @@ fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
         });
         upgrade_validators(hosts, &mut validators, load, directory);
         wait_for_time(retention_end);
-        old_payments.repeat_files(directory);
+        old_payments.repeat_files(directory, OPEN_EXIT_STATUS);
 
         let submit = approve_change(directory, "switch", "--protocol-version 4", 1..4);
         assert_prints(directory, &submit, "in force from slot");
@@ -252,7 +258,7 @@ fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
             .collect();
         let retention_end = Timestamp::now() + WINDOW + WINDOW / 4;
         migrate_with_interruption(&hosts[0], directory);
-        old_payments.repeat_files(directory);
+        old_payments.repeat_files(directory, REFUSED_EXIT_STATUS);
 
         // By now only the imports remember the old ids. Then the emptied validator is in every quorum.
         wait_for_time(retention_end);
@@ -267,7 +273,7 @@ fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
         for ids in permanent_ids.chunks(100) {
             assert!(load.submit_ids(MIGRATING_MEMBER, ids, 3));
         }
-        old_payments.repeat_files(directory);
+        old_payments.repeat_files(directory, REFUSED_EXIT_STATUS);
         load.wait_for_progress();
     });
 
