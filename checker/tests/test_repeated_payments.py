@@ -1,5 +1,6 @@
 """Repeating and renewing a payment file through a halt and a restart pays each row exactly once."""
 
+import math
 import signal
 import subprocess
 import urllib.request
@@ -30,7 +31,7 @@ def format_current_date() -> str:
     return datetime.now(UTC).isoformat(timespec="seconds")
 
 
-def count_applied_amounts(devnet: Devnet) -> Counter[int]:
+def count_applied_amounts(devnet: Devnet, max_expiry_ms: float = math.inf) -> Counter[int]:
     devnet.wait_for_slots(4)
     amounts: Counter[int] = Counter()
     for slot in range(1, devnet.get_status_field(0, "finalized_slot") + 1):
@@ -39,8 +40,9 @@ def count_applied_amounts(devnet: Devnet) -> Counter[int]:
             block = FinalizedBlock.decode(response.read())
         transfers = (transfer for batch in block.batches for transfer in split_batch(batch))
         for (body, signature, _), outcome in zip(transfers, block.outcomes, strict=True):
-            if outcome == Outcome.APPLIED:
-                amounts[int(decode_transfer(body, signature)["amount_minor"])] += 1
+            transfer = decode_transfer(body, signature)
+            if outcome == Outcome.APPLIED and transfer["expires_at_ms"] <= max_expiry_ms:
+                amounts[int(transfer["amount_minor"])] += 1
     return amounts
 
 
@@ -76,6 +78,7 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
         wait_until(lambda: len(count_applied_amounts(devnet)) == ROW_COUNT, "the renewals are paid")
         assert run_submission(whole_file, old_date) == 0
         assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT + 1))
+        assert count_applied_amounts(devnet, window_end_ms) == Counter(range(1, ROW_COUNT // 3 + 1))
 
         new_date = format_current_date()
         renewals = [start_submission(whole_file, new_date, "--previous-date", old_date) for _ in range(2)]

@@ -1,13 +1,13 @@
 //! A network of release 0.4.0 is upgraded under load, switched to protocol version 4 and migrated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
 
-use delmora_types::Parameters;
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Parameters, View};
 use jiff::{SignedDuration, Timestamp};
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::local_network::{Host, LocalNetwork};
 use crate::operators::*;
 use crate::support::*;
-use crate::upgrade_load::{Load, MIGRATING_MEMBER, StopGuard};
+use crate::upgrade_load::{CLIENT_COUNT, Load, MIGRATING_MEMBER, StopGuard};
 
 const WINDOW: SignedDuration = SignedDuration::from_secs(20);
 /// Two request timeouts at restarting validators, and a margin.
@@ -94,8 +94,13 @@ impl OldPayments {
             }
             let repeat = format!("{command} --date {new_date}");
             let output = build_command(directory, &repeat).output().unwrap();
-            println!("{repeat}: {output:?}");
-            assert_eq!(output.status.code(), Some(new_date_exit_status));
+            // A UUIDv7 identifies one payment under any date.
+            let expected = if command.contains("uuid.csv") {
+                0
+            } else {
+                new_date_exit_status
+            };
+            assert_eq!(output.status.code(), Some(expected), "{repeat}: {output:?}");
             for dates in [
                 format!("{new_date} --previous-date {old_date}"),
                 old_date.to_string(),
@@ -110,39 +115,47 @@ impl OldPayments {
     }
 }
 
-/// Upgrades one validator after another. Validator 1 is rolled back once.
+/// Approves a change with the keys of all validators, and waits until it is in force.
+fn apply_change(hosts: &[Host], directory: &Path, name: &str, operations: &str) {
+    run_successfully(
+        directory,
+        &approve_change(directory, name, operations, 0..hosts.len()),
+    );
+}
+
+/// Upgrades one validator after another, and then kills and restarts all. While the releases are
+/// mixed, they execute a change, and validator 1 is rolled back once.
 fn upgrade_validators(
     hosts: &[Host],
     validators: &mut Vec<BackgroundProcess>,
     load: &Load,
     directory: &Path,
 ) {
-    for (index, is_upgrade) in [
-        (0, true),
-        (1, true),
-        (1, false),
-        (1, true),
-        (2, true),
-        (3, true),
-    ] {
+    let mut restart_validator = |index: usize, spawn: fn(&Host) -> BackgroundProcess| {
         load.wait_for_progress();
         assert!(validators.remove(index).stop_with(Signal::SIGTERM));
         load.wait_for_progress();
-        let process = match is_upgrade {
-            true => hosts[index].spawn_validator(),
-            false => spawn_previous_release(&hosts[index]),
-        };
-        validators.insert(index, process);
+        validators.insert(index, spawn(&hosts[index]));
         hosts[index].wait_until_ready();
-        if !is_upgrade {
-            wait_for_version_reports(&hosts[0], 0);
-            let propose = "configuration propose --protocol-version 4 --config member.toml";
-            assert_fails_with(directory, propose, "version 4");
-        }
+    };
+    (0..2).for_each(|index| restart_validator(index, Host::spawn_validator));
+    apply_change(hosts, directory, "size", "--max-block-bytes 3000000");
+    (hosts.iter()).for_each(|host| host.wait_for_text("/v1/configuration", "\"number\":1"));
+    restart_validator(1, spawn_previous_release);
+    wait_for_version_reports(&hosts[0], 0);
+    let propose = "configuration propose --protocol-version 4 --config member.toml";
+    assert_fails_with(directory, propose, "version 4");
+    (1..hosts.len()).for_each(|index| restart_validator(index, Host::spawn_validator));
+
+    // A directory that counted as lost state would not resume without running peers.
+    validators.clear();
+    validators.extend(hosts.iter().map(Host::spawn_validator));
+    load.wait_for_progress();
+    for host in hosts {
+        host.wait_for_text("/v1/status", "\"signing_floor\":0");
+        host.wait_for_text("/v1/status", "\"banned\":[]");
+        wait_for_version_reports(host, hosts.len() - 1);
     }
-    hosts
-        .iter()
-        .for_each(|host| wait_for_version_reports(host, 3));
 }
 
 fn wait_for_version_reports(host: &Host, peer_count: usize) {
@@ -159,14 +172,12 @@ fn fetch_usage(host: &Host) -> Option<Value> {
 }
 
 /// An allowance of one import marker keeps the first run from finishing before it is killed.
-fn migrate_with_interruption(host: &Host, directory: &Path) {
+fn migrate_with_interruption(hosts: &[Host], directory: &Path) {
+    let host = &hosts[0];
     let set_allowance = |allowance: u64| {
         let operation = format!("--import-allowance {MIGRATING_MEMBER}={allowance}");
         let name = format!("allowance-{allowance}");
-        run_successfully(
-            directory,
-            &approve_change(directory, &name, &operation, 0..3),
-        );
+        apply_change(hosts, directory, &name, &operation);
         wait_until("the allowance is in force", || {
             (fetch_usage(host)?["import_allowance"] == allowance).then_some(())
         });
@@ -187,8 +198,9 @@ fn migrate_with_interruption(host: &Host, directory: &Path) {
 }
 
 /// Asserts that the blocks pay exactly the load's ids in the slots of their receipts, and
-/// [`OldPayments`] once.
-fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) {
+/// [`OldPayments`] once. Returns the views of their certificates.
+fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) -> BTreeSet<u64> {
+    let mut views = BTreeSet::new();
     run_successfully(
         directory,
         "blocks --output export.jsonl --config member.toml",
@@ -197,6 +209,7 @@ fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) {
     let export = fs::read_to_string(directory.join("export.jsonl")).unwrap();
     for line in export.lines() {
         let block: Value = serde_json::from_str(line).unwrap();
+        views.extend(block["certificate"]["view"].as_u64());
         for transfer in block["transfers"].as_array().into_iter().flatten() {
             let id = transfer["id"].as_str().unwrap().to_owned();
             match transfer["currency"] == "CHF" {
@@ -213,6 +226,15 @@ fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) {
         "verify export.jsonl --replay --genesis genesis.json",
         &expected,
     );
+    views
+}
+
+fn build_parameters() -> Parameters {
+    Parameters {
+        window: 16,
+        deduplication_window_ms: Some(WINDOW.as_millis() as u64),
+        ..Parameters::new(get_unix_time_ms())
+    }
 }
 
 #[test]
@@ -220,11 +242,32 @@ fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) {
 fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
     let parameters = Parameters {
         slot_interval_ms: 100,
-        window: 16,
-        deduplication_window_ms: Some(WINDOW.as_millis() as u64),
-        ..Parameters::new(get_unix_time_ms())
+        ..build_parameters()
     };
-    let network = LocalNetwork::with_version(3, 4, parameters, false);
+    upgrade_network(&LocalNetwork::with_version(3, 4, parameters, true));
+}
+
+/// Seven validators are the fewest that use sampled coin views (C7).
+#[test]
+#[ignore = "needs the binary of release 0.4.0 in DELMORA_PREVIOUS_BINARY"]
+fn an_upgrade_from_the_previous_release_works_while_every_slot_falls_back() {
+    let parameters = Parameters {
+        backup_views: 0,
+        ..build_parameters()
+    };
+    let network = LocalNetwork::with_version(3, 7, parameters, false);
+    for host in &network.hosts {
+        let path = host.directory.join("validator.toml");
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, config + "consensus.max_leader_timeout_ms = 0\n").unwrap();
+    }
+    let mut views = upgrade_network(&network);
+    views.retain(|&view| !(2..=3).contains(&view) && view != u64::from(View::DECISION.0));
+    assert_eq!(views, [1].into());
+}
+
+/// Returns the views of all commit certificates.
+fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
     let (directory, hosts) = (network.create_operator_directory(), &network.hosts);
     let directory = directory.path();
     let endpoints = Vec::from_iter(hosts.iter().map(|host| &*host.api_address).enumerate());
@@ -239,10 +282,10 @@ fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
     let old_payments = OldPayments::pay_with_previous_release(directory);
     let retention_end = Timestamp::now() + WINDOW + WINDOW / 4;
 
-    let load = Load::new(&network);
+    let load = Load::new(network);
     thread::scope(|scope| {
         let (load, _guard) = (&load, StopGuard(&load));
-        let payers = [0, 1, 2, 3].map(|index| {
+        let payers = std::array::from_fn::<_, CLIENT_COUNT, _>(|index| {
             scope.spawn(move || load.pay_dated_ids(index));
             scope.spawn(move || load.pay_permanent_ids(index))
         });
@@ -250,17 +293,16 @@ fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
         wait_for_time(retention_end);
         old_payments.repeat_files(directory, OPEN_EXIT_STATUS);
 
-        let submit = approve_change(directory, "switch", "--protocol-version 4", 1..4);
-        assert_prints(directory, &submit, "in force from slot");
+        apply_change(hosts, directory, "switch", "--protocol-version 4");
         let permanent_ids: Vec<Uuid> = payers
             .into_iter()
             .flat_map(|payer| payer.join().unwrap())
             .collect();
         let retention_end = Timestamp::now() + WINDOW + WINDOW / 4;
-        migrate_with_interruption(&hosts[0], directory);
+        migrate_with_interruption(hosts, directory);
         old_payments.repeat_files(directory, REFUSED_EXIT_STATUS);
 
-        // By now only the imports remember the old ids. Then the emptied validator is in every quorum.
+        // By now only the imports remember the old ids. Of four validators, the emptied one is then in every quorum.
         wait_for_time(retention_end);
         drop(validators.remove(3));
         fs::remove_dir_all(hosts[3].directory.join("data")).unwrap();
@@ -285,5 +327,5 @@ fn an_upgrade_from_the_previous_release_pays_nothing_twice() {
     );
     assert!(max_latency_ms < MAX_DATED_LATENCY_MS);
     (hosts[1..].iter()).for_each(|host| host.wait_for_slot(*slots.values().max().unwrap()));
-    assert_paid_once(directory, &slots);
+    assert_paid_once(directory, &slots)
 }

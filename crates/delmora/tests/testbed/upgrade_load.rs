@@ -16,6 +16,8 @@ use crate::support::*;
 pub const MIGRATING_MEMBER: u32 = 0;
 /// It pays with dated ids, and never migrates.
 const DATED_MEMBER: u32 = 1;
+/// The number of clients for each kind of id.
+pub const CLIENT_COUNT: usize = 4;
 const TRANSFERS_PER_REQUEST: usize = 20;
 
 pub struct Load<'a> {
@@ -120,7 +122,7 @@ impl<'a> Load<'a> {
     /// Waits until more requests are finalized than were in flight.
     pub fn wait_for_progress(&self) {
         let count_finalized = || self.slots.lock().unwrap().len();
-        let min_count = count_finalized() + 2 * self.network.hosts.len() * TRANSFERS_PER_REQUEST;
+        let min_count = count_finalized() + 2 * CLIENT_COUNT * TRANSFERS_PER_REQUEST;
         wait_until("further transfers are finalized", || {
             (count_finalized() >= min_count).then_some(())
         });
