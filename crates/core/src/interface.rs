@@ -7,8 +7,8 @@ use std::sync::Arc;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, SignatureSet, Slot,
-    Transfer, ValidatorIndex,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, PermanentRecord,
+    SignatureSet, Slot, Transfer, ValidatorIndex,
 };
 
 use crate::message::SyncRequest;
@@ -223,6 +223,11 @@ pub enum Restoration {
         slots: RangeInclusive<Slot>,
         live_from_ms: u64,
         updates: Vec<IndexUpdate>,
+    },
+    /// Consecutive records of the permanent log, which descend from `last_number`.
+    PermanentRecords {
+        last_number: u64,
+        records: Vec<PermanentRecord>,
     },
 }
 
