@@ -15,7 +15,7 @@ use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
 use crate::identity::{Caller, Identity, Selection, Submissions};
-use crate::payment::Query;
+use crate::payment::{Payment, Query};
 use crate::pool::Pool;
 use crate::signing::{check_date, check_transfer, compute_expiry_ms, encode_unsigned};
 use crate::submitter::Attempt;
@@ -266,6 +266,7 @@ impl Client {
     /// Looks up transfers, in order, without submitting anything. Keys for which the first validator
     /// has no proof are also looked up at f others, and at all others once their deadline has passed.
     /// With at most f answers, it waits up to `read_timeout` for more, unless one is provably current.
+    /// A dated id whose range has ended gets the result of its renewal, if there is one.
     pub async fn look_up_transfers(
         &self,
         keys: &[impl Into<LookupKey> + Copy + Sync],
@@ -286,12 +287,9 @@ impl Client {
         keys: &[impl Into<LookupKey> + Copy + Sync],
         mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
     ) -> Result<(), E> {
-        let queries = Vec::from_iter(keys.iter().map(|key| Query::from((*key).into())));
-        let visit_result = |index, result: PaymentResult| visit(index, result.into());
-        (self
-            .get_identity()
-            .look_up_queries(&queries, Selection::All, visit_result))
-        .await
+        let payments = Vec::from_iter(keys.iter().map(|key| Payment::from((*key).into())));
+        self.look_up_payments(payments, |index, result| visit(index, result.into()))
+            .await
     }
 
     /// Calls `visit` with the index, content and verified proof of most finalized keys, in any order.

@@ -198,6 +198,28 @@ impl From<&Transfer> for Query {
 }
 
 impl Query {
+    /// Returns the query about any attempt of this payment's renewal.
+    pub fn to_renewal(&self) -> Self {
+        let key = TransferKey {
+            id: delmora_types::derive_renewal_id(&self.key.key.id),
+            ..self.key.key
+        };
+        let content = self.content.as_ref().map(|content| {
+            let body = TransferBody {
+                id: key.id,
+                expires_at_ms: 0,
+                ..content.as_ref().to_body()
+            };
+            body.with_signature(delmora_types::Signature([0; 64]))
+                .expect("only the id and the deadline differ")
+        });
+        Self {
+            key: key.into(),
+            content,
+            first_date_ms: self.first_date_ms,
+        }
+    }
+
     pub fn classify_use(
         &self,
         applied: TransferRef<'_>,

@@ -112,15 +112,12 @@ impl Client {
         Ok(results)
     }
 
-    /// Like [`Self::look_up_transfers`], and also finds the renewal of a dated id whose range has ended.
+    /// The same as [`Self::look_up_transfers`].
     pub async fn check_transfers(
         &self,
         keys: &[impl Into<LookupKey> + Copy + Sync],
     ) -> Result<Vec<Lookup>, Error> {
-        let payments = Vec::from_iter(keys.iter().map(|key| Payment::from((*key).into())));
-        let mut results = Vec::new();
-        (self.look_up_payments(payments, store_results(&mut results, keys.len()))).await?;
-        Ok(results.into_iter().map(Lookup::from).collect())
+        self.look_up_transfers(keys).await
     }
 
     /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired under

@@ -176,7 +176,10 @@ impl Identity {
             IdState::Expired { is_final: true } => false,
             _ => match key.get_deadline_ms(0, parameters.get_deduplication_window_ms()) {
                 Some(range_end_ms) => {
-                    range_end_ms < get_unix_time_ms()
+                    // Version 3 may have paid it before its range, as well as after.
+                    let range_start_ms =
+                        range_end_ms.saturating_sub(parameters.get_deduplication_window_ms());
+                    !(range_start_ms..=range_end_ms).contains(&get_unix_time_ms())
                         || !self.has_switched() && !is_dated_attempt(query.key, parameters)
                 }
                 None => key.get_kind() == IdKind::Permanent,

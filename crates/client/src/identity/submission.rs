@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::context::Identity;
-use super::decision::{MAX_DECISION_COUNT, convert_state, is_dated_attempt};
+use super::decision::{MAX_DECISION_COUNT, Selection, convert_state, is_dated_attempt};
 use crate::configuration::MIN_PROTOCOL_VERSION;
 use crate::id_state::IdState;
 use crate::payment::Query;
@@ -150,6 +150,7 @@ impl Submissions {
         );
         let needs_review = match state {
             IdState::Unmigrated => attempt.migration_check_count < MAX_MIGRATION_CHECK_COUNT,
+            IdState::Expired { is_final: true } if caller.query.is_none() => true,
             _ => self.identity.needs_history(&query, &state, parameters),
         };
         match needs_review {
@@ -163,8 +164,9 @@ impl Submissions {
             let query = caller.get_query(&attempt);
             ((attempt, caller), (query, state))
         };
-        let (submissions, items): (Vec<_>, Vec<_>) = items.into_iter().map(split_item).unzip();
-        let results = self.identity.decide_from_history(items).await;
+        let (mut submissions, items): (Vec<_>, Vec<_>) = items.into_iter().map(split_item).unzip();
+        let mut results = self.identity.decide_from_history(items).await;
+        self.look_up_renewals(&mut submissions, &mut results).await;
         for ((attempt, caller), result) in submissions.into_iter().zip(results) {
             match result.status {
                 // The member has migrated meanwhile, so the ledger has the answer.
@@ -173,6 +175,40 @@ impl Submissions {
                 }
                 _ => caller.report_result(attempt, result),
             }
+        }
+    }
+
+    /// A renewal has another id, so a signed transfer is finally expired only if none is known. A
+    /// caller with a query looks for it by itself.
+    async fn look_up_renewals(
+        &self,
+        submissions: &mut [Submission],
+        results: &mut [PaymentResult],
+    ) {
+        let (mut indices, mut queries) = (Vec::new(), Vec::new());
+        for (index, (attempt, caller)) in submissions.iter().enumerate() {
+            if caller.query.is_none()
+                && results[index].status == (PaymentStatus::Expired { is_final: true })
+            {
+                results[index] = PaymentStatus::Expired { is_final: false }.into();
+                indices.push(index);
+                queries.push(caller.get_query(attempt).to_renewal());
+            }
+        }
+        let visit_result = |position: usize, result: PaymentResult| {
+            if result.applied.is_some() {
+                results[indices[position]] = result;
+            } else if result.status == PaymentStatus::Unknown {
+                results[indices[position]] = PaymentStatus::Expired { is_final: true }.into();
+            }
+            Ok::<_, Error>(())
+        };
+        if !queries.is_empty() {
+            // The results of a failed lookup stay open.
+            _ = (self
+                .identity
+                .look_up_queries(&queries, Selection::All, visit_result))
+            .await;
         }
     }
 

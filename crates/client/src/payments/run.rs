@@ -3,7 +3,7 @@
 //! A payment first gets a result for its own id. If that id is dated and its range has ended, the
 //! result of its renewal follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use delmora_types::api::EvidenceVerifier;
@@ -150,6 +150,7 @@ where
             }
         };
         let (looked_up, sent): (Vec<_>, Vec<_>) = items.into_iter().partition(is_only_looked_up);
+        let migration_errors = self.migrate_before_cancelling(&sent).await;
         self.look_up_items(looked_up, Selection::All, |_, result| Some(result))
             .await?;
         if sent.is_empty() {
@@ -175,7 +176,11 @@ where
         let configuration = self.client.get_configuration();
         let (mut refused, mut errors) = (Vec::new(), Vec::new());
         for item in unused {
-            match (readiness.clone()).and_then(|()| self.build_transfer(&item, &configuration)) {
+            let migration = migration_errors
+                .get(&item.payment.get_key().debtor_member)
+                .cloned();
+            let readiness = readiness.clone().and(migration.map_or(Ok(()), Err));
+            match readiness.and_then(|()| self.build_transfer(&item, &configuration)) {
                 Ok((transfer, query)) => {
                     self.send_item(item, transfer, query, &configuration)
                         .await?
@@ -196,6 +201,22 @@ where
         self.look_up_items(refused, Selection::All, select_result)
             .await
             .map(drop)
+    }
+
+    /// Until the migration, the ledger would cancel a dated id that version 3 paid before its range.
+    /// Returns the debtors whose migration has failed.
+    async fn migrate_before_cancelling(&self, items: &[Item]) -> BTreeMap<MemberId, Error> {
+        let cancelled = items.iter().filter(|_| self.operation == Operation::Cancel);
+        let members =
+            BTreeSet::from_iter(cancelled.map(|item| item.payment.get_key().debtor_member));
+        let mut errors = BTreeMap::new();
+        for member in members {
+            let secret_key = (self.get_secret_key)(member);
+            let migration =
+                (self.client.get_identity()).complete_migration(member, secret_key.as_ref());
+            errors.extend(migration.await.err().map(|error| (member, error)));
+        }
+        errors
     }
 
     /// Handles the results that `select_result` returns for the positions of `items`, and returns the other items.

@@ -1,6 +1,6 @@
 //! Payments under protocol version 4.
 
-use delmora_client::{Lookup, LookupKey, Renewal, make_dated_id};
+use delmora_client::{Lookup, LookupKey, Renewal, Resolution, make_dated_id};
 use delmora_types::api::TransferStatus;
 use delmora_types::derive_renewal_id;
 use uuid::Uuid;
@@ -243,6 +243,15 @@ async fn two_machines_renew_an_ended_dated_id_once() {
             derive_renewal_id(&id)
         );
     }
+    // A job that repeats its stored transfers must not take them for unpaid.
+    let stored = sign_body(&network, &build_dated_body(id, date_ms));
+    let resolution = client.submit_transfer(stored.clone()).await.unwrap();
+    assert!(
+        matches!(resolution, Resolution::Finalized(_)),
+        "{resolution:?}"
+    );
+    let lookup = client.look_up_transfer(&stored).await.unwrap();
+    assert!(matches!(lookup, Lookup::Finalized { .. }), "{lookup:?}");
     assert_eq!(network.list_id_uses().len(), 1);
 }
 

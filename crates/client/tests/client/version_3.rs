@@ -303,6 +303,28 @@ async fn a_post_dated_uuid_v7_that_was_paid_early_is_not_sent_with_a_deadline_be
     assert_eq!(network.list_id_uses().len(), 1);
 }
 
+#[tokio::test]
+async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_found_and_not_cancelled() {
+    for lead_ms in [0, WINDOW_MS] {
+        let network = MockNetwork::start_version_3(4, WINDOW_MS, 4 * WINDOW_MS).await;
+        let now_ms = get_unix_time_ms();
+        let id = make_dated_id(now_ms + lead_ms, "early");
+        let early = sign_body(&network, &build_dated_body(id, now_ms - 4 * WINDOW_MS));
+        network.finalize_transfers(&[early]).await;
+        network.set_lag_ms(0).await;
+        network.switch_to_version_4().await;
+        let client = start_client(&network);
+        if lead_ms > 0 {
+            let lookup = client.look_up_transfer(build_key(id)).await.unwrap();
+            assert!(matches!(lookup, Lookup::Finalized { .. }), "{lookup:?}");
+        }
+        let result = client
+            .cancel_transfer(build_key(id), get_secret_key(&network))
+            .await;
+        assert_eq!(result.unwrap().status, PaymentStatus::Finalized);
+    }
+}
+
 /// A limit: nothing checks a dated id in its range until its member has migrated.
 #[tokio::test]
 #[should_panic = "the id is paid again"]

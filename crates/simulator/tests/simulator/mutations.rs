@@ -72,7 +72,7 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         ),
         Mutation::SampleByVersionInForce => (
             Detector::Schedule(reconfiguration::delay_the_last_slot_with_sampled_views),
-            Invariant::WellFormedMessage,
+            Invariant::SigningRule,
         ),
         Mutation::AcceptRetiredCheckpoint => (
             Detector::Schedule(reconfiguration::forge_a_checkpoint_with_the_retired_set),
