@@ -37,6 +37,16 @@ pub fn open_archive(
     ))
 }
 
+/// Requires an intact permanent log in `data_directory`, whose blocks are verified.
+pub fn verify_permanent_log(
+    genesis: &Genesis,
+    data_directory: &Path,
+    cold_store_url: Option<&Url>,
+) -> Result<()> {
+    let cold_store = cold_store_url.map(build_cold_store_config);
+    Ok(ArchiveReader::open(data_directory, cold_store.as_ref())?.verify_permanent_log(genesis)?)
+}
+
 fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
     ColdStoreConfig {
         url: url.clone(),

@@ -9,6 +9,8 @@ use delmora_storage::{Ledger, Result};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{Block, CertifiedBlock, ChainLink, ChainState, FinalizedBlock, Slot};
 
+use crate::BlockExecutor;
+
 /// Withheld blocks share one fsync up to this size.
 const MAX_WITHHELD_BYTES: usize = 8 << 20;
 
@@ -28,10 +30,16 @@ pub enum LedgerTask {
     StoreProof(u64, Box<ConfigurationProof>),
 }
 
-/// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model.
+/// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model,
+/// which has the results already and ignores `executor`.
 pub trait BlockStore {
-    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink>;
-    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
+    fn speculate_block(&mut self, executor: &mut BlockExecutor, block: &Block)
+    -> Option<ChainLink>;
+    fn append_block(
+        &mut self,
+        executor: &mut BlockExecutor,
+        block: CertifiedBlock,
+    ) -> Result<Arc<FinalizedBlock>>;
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()>;
     fn sync_archive(&mut self) -> Result<Slot>;
     fn request_archive_sync(&self) {}
@@ -49,12 +57,20 @@ impl BlockStore for Ledger {
         Ledger::store_proof(self, number, proof)
     }
 
-    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        Ledger::speculate_block(self, block)
+    fn speculate_block(
+        &mut self,
+        executor: &mut BlockExecutor,
+        block: &Block,
+    ) -> Option<ChainLink> {
+        executor.speculate_block(self, block)
     }
 
-    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
-        Ledger::append_block(self, block)
+    fn append_block(
+        &mut self,
+        executor: &mut BlockExecutor,
+        block: CertifiedBlock,
+    ) -> Result<Arc<FinalizedBlock>> {
+        executor.append_block(self, block)
     }
 
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()> {
@@ -87,6 +103,7 @@ pub struct LedgerProgress {
 #[derive(Default)]
 pub struct Finalizer {
     tasks: VecDeque<LedgerTask>,
+    executor: BlockExecutor,
     /// R1: a block that the WAL does not hold waits for the archive's fsync, as do all later ones.
     withheld_blocks: Vec<(Arc<FinalizedBlock>, Arc<ChainState>)>,
     /// The last slot reported as [`Input::Archived`].
@@ -124,7 +141,10 @@ impl Finalizer {
             .filter(|_| withheld_bytes < MAX_WITHHELD_BYTES)
         {
             Some(LedgerTask::Finalize { block, is_logged }) => {
-                let finalized = (store.append_block(block.clone())?, store.get_state());
+                let finalized = (
+                    store.append_block(&mut self.executor, block.clone())?,
+                    store.get_state(),
+                );
                 if *is_logged && self.withheld_blocks.is_empty() {
                     self.release_block(finalized);
                 } else {
@@ -136,7 +156,7 @@ impl Finalizer {
             Some(LedgerTask::StoreProof(number, proof)) => store.store_proof(*number, proof)?,
             Some(LedgerTask::Speculate(block)) => {
                 let block_hash = block.get_block_hash();
-                let link = store.speculate_block(block);
+                let link = store.speculate_block(&mut self.executor, block);
                 self.progress
                     .inputs
                     .extend(link.map(|link| Input::Speculated { block_hash, link }));

@@ -3,6 +3,7 @@
 //! Nothing here has a thread or a clock. Each operation is a step that can be repeated after a
 //! failure: the node runs the steps on its threads, and the simulator calls them in a drawn order.
 
+mod executor;
 mod finalizer;
 mod first_start;
 mod group_commit;
@@ -11,6 +12,7 @@ mod restart;
 mod undecided_filter;
 mod wal_payload;
 
+pub use executor::BlockExecutor;
 pub use finalizer::{BlockStore, Finalizer, LedgerProgress, LedgerTask};
 pub use first_start::log_first_start;
 pub use group_commit::{GroupWriter, MAX_GROUP_BYTES, WalGroup};

@@ -230,7 +230,9 @@ mod tests {
             signatures: network.sign_message(b"storage verifies no signature", 3),
         };
         let block = Block::new(manifest, vec![batch]).unwrap();
-        (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
+        (crate::BlockExecutor::default()
+            .append_block(&mut ledger, CertifiedBlock { block, certificate }))
+        .unwrap();
         if loses_index_table {
             ledger.sync_archive().unwrap();
             while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}

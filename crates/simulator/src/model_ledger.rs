@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use delmora_core::{History, Restoration, VerifiedState};
-use delmora_persistence::BlockStore;
+use delmora_persistence::{BlockExecutor, BlockStore};
 use delmora_storage::{Result, StorageError};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
@@ -24,11 +24,15 @@ pub(crate) struct ModelLedger<'a> {
 }
 
 impl BlockStore for ModelLedger<'_> {
-    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
+    fn speculate_block(&mut self, _: &mut BlockExecutor, block: &Block) -> Option<ChainLink> {
         self.chain.speculate_block(block)
     }
 
-    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
+    fn append_block(
+        &mut self,
+        _: &mut BlockExecutor,
+        block: CertifiedBlock,
+    ) -> Result<Arc<FinalizedBlock>> {
         self.disk.archive_tip = block.certificate.slot;
         let finalized = self.chain.get_shared_block(block.certificate.slot);
         Ok(finalized

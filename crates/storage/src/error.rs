@@ -41,7 +41,7 @@ pub enum StorageError {
         "archive segment {path} is missing or incomplete, or both of its slot tables are unreadable; restore the file, or move the data directory away to sync from peers"
     )]
     UnreadableSegment { path: PathBuf },
-    /// The block passed to `append_block` is not the next one.
+    /// The block is not the next one.
     #[error("expected the block of slot {expected}, found slot {found}")]
     UnexpectedSlot { expected: Slot, found: Slot },
     /// The block does not match its certificate, or the chain hash that the archive recorded.
@@ -58,6 +58,9 @@ pub enum StorageError {
     /// The statement index of this slot is damaged or missing. A background task rebuilds it.
     #[error("the statement index of slot {slot} is not rebuilt yet")]
     StatementsUnavailable { slot: Slot },
+    /// The verification of a data directory has found a fault in its permanent log.
+    #[error("permanent log {directory}: {reason}; a running validator restores it")]
+    PermanentLog { directory: PathBuf, reason: String },
     /// The cold store is misconfigured, unreachable or returned other bytes than were uploaded.
     #[error("cold store: {reason}")]
     ColdStore { reason: String },

@@ -21,7 +21,7 @@ use delmora_types::{print_diagnostic, print_line};
 
 use super::verify_validators::print_validator_checks;
 use super::{InputArguments, OfflineArguments, run_until_interrupt};
-use crate::stored_archive::open_archive;
+use crate::stored_archive::{open_archive, verify_permanent_log};
 
 #[derive(Args)]
 #[command(mut_args(restrict_argument))]
@@ -227,6 +227,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         print_line!("{}", describe_statement(path, report));
     }
+    let mut cold_store_urls = arguments.cold_store.iter().cycle();
     for (path, report) in paths.iter().zip(reports) {
         // Operators verify data directories while no validator runs.
         if has_config && !path.is_dir() {
@@ -234,7 +235,10 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         print_line!("{}: verified {}", path.display(), report.coverage);
         if path.is_dir() {
-            print_line!("  checked the blocks only, not wal/, index/ or configurations/");
+            verify_permanent_log(files.verifier.get_genesis(), path, cold_store_urls.next())?;
+            print_line!(
+                "  checked the blocks and the permanent log, not wal/, index/ or configurations/"
+            );
         }
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
             print_line!("  chain hash of slot {last_slot}: {chain_hash}");

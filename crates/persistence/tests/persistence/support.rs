@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use delmora_persistence::BlockExecutor;
 use delmora_storage::Ledger;
 use delmora_types::dealer::deal_network;
 use delmora_types::{
-    Block, CertifiedBlock, CommitCertificate, FinalizedBlock, Genesis, Manifest, Parameters,
+    Block, CertifiedBlock, CommitCertificate, FinalizedBlock, Genesis, Manifest, Parameters, Slot,
     ValidatorIndex, View,
 };
 
@@ -14,13 +15,11 @@ pub fn create_genesis() -> Genesis {
     network.unwrap().genesis
 }
 
-/// Appends a block of the first window, without signatures, which storage does not verify.
-pub fn append_empty_block(ledger: &mut Ledger, genesis: &Genesis) -> Arc<FinalizedBlock> {
-    let (slot, anchor) = (
-        ledger.get_reader().get_last_slot().next(),
-        genesis.get_network_id(),
-    );
-    let manifest = Manifest::new(slot, ValidatorIndex(0), 0, anchor, Vec::new()).unwrap();
+/// Returns a block of the first window, without signatures, which storage does not verify.
+pub fn build_empty_block(genesis: &Genesis, slot: u64, timestamp_ms: u64) -> CertifiedBlock {
+    let (slot, anchor) = (Slot(slot), genesis.get_network_id());
+    let manifest =
+        Manifest::new(slot, ValidatorIndex(0), timestamp_ms, anchor, Vec::new()).unwrap();
     let certificate = CommitCertificate {
         slot,
         view: View(0),
@@ -28,5 +27,12 @@ pub fn append_empty_block(ledger: &mut Ledger, genesis: &Genesis) -> Arc<Finaliz
         signatures: std::iter::empty().collect(),
     };
     let block = Block::new(manifest, Vec::new()).unwrap();
-    (ledger.append_block(CertifiedBlock { block, certificate })).unwrap()
+    CertifiedBlock { block, certificate }
+}
+
+pub fn append_empty_block(ledger: &mut Ledger, genesis: &Genesis) -> Arc<FinalizedBlock> {
+    let certified = build_empty_block(genesis, ledger.get_reader().get_last_slot().0 + 1, 0);
+    BlockExecutor::default()
+        .append_block(ledger, certified)
+        .unwrap()
 }

@@ -9,6 +9,7 @@ use delmora_types::{CertifiedBlock, Genesis, Outcome, Slot};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rustix::time::ClockId;
 
+use crate::chain::AppendBlock;
 use crate::chain::{
     GENESIS_TIME_MS, build_ascending_id, build_block, build_body, build_genesis,
     open_data_directory,

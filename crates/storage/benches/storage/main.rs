@@ -4,12 +4,17 @@
 mod chain;
 mod ledger;
 mod slow_disk;
+mod state_sync;
 mod wal;
 
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use rustix::time::{ClockId, clock_gettime};
+
+/// The validator's allocator.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Parser)]
 struct Arguments {
@@ -28,6 +33,8 @@ enum Command {
     Ledger(ledger::Arguments),
     /// Delays of the WAL behind background I/O, on disks with little spare bandwidth.
     SlowDisk(slow_disk::Arguments),
+    /// Time, bytes and memory with which an empty ledger restores its permanent ids.
+    StateSync(state_sync::Arguments),
 }
 
 fn read_clock(clock: ClockId) -> Duration {
@@ -44,6 +51,7 @@ fn main() {
         Some(Command::Wal(arguments)) => wal::run_benchmark(&arguments),
         Some(Command::Ledger(arguments)) => ledger::run_benchmark(&arguments),
         Some(Command::SlowDisk(arguments)) => slow_disk::run_benchmark(&arguments),
-        None => println!("choose a benchmark: wal, ledger or slow-disk"),
+        Some(Command::StateSync(arguments)) => state_sync::run_benchmark(&arguments),
+        None => println!("choose a benchmark: wal, ledger, slow-disk or state-sync"),
     }
 }

@@ -15,6 +15,7 @@ use delmora_storage::{
 use delmora_types::{CertifiedBlock, Genesis, Slot};
 use parking_lot::Mutex;
 
+use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body, build_genesis};
 use crate::get_percentile_ms;
 use crate::ledger::TRANSFERS_PER_SLOT;

@@ -10,6 +10,7 @@ use delmora_storage::{DiskFileSystem, Ledger, LedgerOptions, OpenMode, Wal, WalO
 use rustix::fs::FallocateFlags;
 use rustix::time::ClockId;
 
+use crate::chain::AppendBlock;
 use crate::chain::{build_genesis, open_data_directory};
 use crate::ledger::{TRANSFERS_PER_SLOT, generate_block};
 use crate::{get_percentile_ms, read_clock};

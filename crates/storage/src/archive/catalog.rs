@@ -4,7 +4,7 @@
 //! the damage of one loses nothing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{ChainLink, Slot};
+use delmora_types::{ChainLink, ChainState, Genesis, Slot};
 
 use super::gaps::Gaps;
 use super::layout::Layout;
@@ -123,4 +123,9 @@ impl CatalogFiles {
         }
         Ok(())
     }
+}
+
+/// Decodes the chain state that is saved with a catalog.
+pub(super) fn decode_state(genesis: &Genesis, bytes: &[u8]) -> std::io::Result<ChainState> {
+    ChainState::from_snapshot(genesis, borsh::from_slice(bytes)?).map_err(std::io::Error::other)
 }

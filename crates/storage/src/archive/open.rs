@@ -1,10 +1,9 @@
 //! Opens the archive from its catalog, without listing the segments. Migrates a version 1 archive.
 
-use std::io;
-
 use delmora_types::{ChainLink, ChainState, Genesis};
 use parking_lot::Mutex;
 
+use super::catalog::decode_state;
 use super::catalog::{Catalog, CatalogFiles};
 use super::commit::encode_state;
 use super::layout::Layout;
@@ -73,10 +72,6 @@ impl Archive {
         };
         Ok((archive, chain_state))
     }
-}
-
-fn decode_state(genesis: &Genesis, bytes: &[u8]) -> io::Result<ChainState> {
-    ChainState::from_snapshot(genesis, borsh::from_slice(bytes)?).map_err(io::Error::other)
 }
 
 /// Returns the first catalog of a data directory whose identity has `version`.

@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
+use std::sync::Arc;
 
-use delmora_types::{Batch, FinalizedBlock, Hash, Slot};
+use delmora_types::{Batch, FinalizedBlock, Genesis, Hash, Slot};
 use parking_lot::Mutex;
 
-use super::catalog::{Catalog, CatalogFiles};
+use super::catalog::{Catalog, CatalogFiles, decode_state};
 use super::layout::{Layout, Tier, Version};
 use super::segment::{Segment, Source};
 use super::segment_hashes::SegmentHashes;
@@ -14,6 +15,7 @@ use super::version_1_chain::{SegmentCopies, Version1Chain};
 use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
 use crate::error::WithPath;
+use crate::permanent_log::{read_permanent_updates, verify_permanent_log};
 use crate::{
     ColdStore, ColdStoreConfig, Directory, DiskFileSystem, OpenMode, Result, StorageError,
 };
@@ -120,6 +122,25 @@ impl ArchiveReader {
         }
         let block = self.read_any_copy(slot, Tier::Cold, Segment::read_block)?;
         block.ok_or(StorageError::Corrupt { slot })
+    }
+
+    /// Requires that the files of the permanent log are intact, have no gap and belong to the archived
+    /// chain. It passes without any file, as in a copy of the archive alone.
+    pub fn verify_permanent_log(&self, genesis: &Genesis) -> Result<()> {
+        let stored = CatalogFiles::new(self.directory.clone(), self.layout).load_catalog()?;
+        let Some((_, bytes)) = stored else {
+            return Ok(());
+        };
+        let state = decode_state(genesis, &bytes).with_path(self.directory.get_path())?;
+        verify_permanent_log(&self.root, &state, &|slot| {
+            let summary = self.read_any_copy(slot, Tier::Cold, Segment::read_summary)?;
+            let read_block = || self.read_block(slot).map(Arc::new);
+            read_permanent_updates(
+                &summary.ok_or(StorageError::Corrupt { slot })?,
+                read_block,
+                &state,
+            )
+        })
     }
 
     /// Returns `None` if the batch is damaged or missing.

@@ -1,4 +1,4 @@
-//! The finalized chain: executes certified blocks in slot order (R7) and stores them (R8).
+//! The finalized chain: stores executed blocks in slot order (R8).
 
 mod assertions;
 mod background;
@@ -18,7 +18,8 @@ pub use background::BackgroundTask;
 pub use configuration_proofs::ProofStore;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
+    ChainLink, ChainState, CommitCertificate, ExecutedBlock, FinalizedBlock, Genesis, Header, Slot,
+    TransferIndex,
 };
 pub use index::{INDEX_DIRECTORY, open_index};
 pub use options::LedgerOptions;
@@ -40,8 +41,6 @@ use crate::{ColdStore, DataDirectory, Result, StorageError};
 /// blocks durable; dropping the ledger stops them without a final sync.
 pub struct Ledger {
     shared: Arc<Shared>,
-    /// The last result of [`Self::speculate_block`].
-    speculation: Option<ExecutedBlock>,
     workers: Vec<(BackgroundTask, Worker)>,
 }
 
@@ -102,7 +101,6 @@ impl Ledger {
         shared.align_index(&shared.get_state())?;
         Ok(Self {
             shared,
-            speculation: None,
             workers: Vec::new(),
         })
     }
@@ -130,33 +128,51 @@ impl Ledger {
         self.shared.run_step(task)
     }
 
-    /// Returns the link that the valid `block` yields if it is decided, and keeps the result for
-    /// [`Self::append_block`]. Returns `None` unless the block can be appended now.
-    pub fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        let executed = self.execute_block(block).ok()?;
-        Some(self.speculation.insert(executed).state.get_link())
+    /// Returns the state on which the block with `header` executes. Fails unless that can be the next block.
+    pub fn get_parent_state(&self, header: &Header) -> Result<Arc<ChainState>> {
+        let state = self.shared.get_state();
+        let (expected, found) = (state.get_link().slot.next(), header.slot);
+        if found != expected {
+            return Err(StorageError::UnexpectedSlot { expected, found });
+        }
+        // S1: a quorum has certified the anchor, so a difference means wrong local outcomes.
+        let anchor_link = state.get_links()[0];
+        if header.anchor != anchor_link.chain_hash {
+            return Err(StorageError::Diverged {
+                slot: anchor_link.slot,
+            });
+        }
+        Ok(state)
     }
 
-    /// Executes the verified block of the next slot. Readers see it when this returns, before it
-    /// is durable. It writes only when the background tasks have fallen behind their limits.
-    /// After an error nothing was appended.
-    pub fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
-        let header = certified.block.get_header();
-        if certified.certificate.check_header(header).is_err() {
+    /// Returns the index for the execution of the next block.
+    pub fn get_index(&self) -> &impl TransferIndex<Error = StorageError> {
+        &self.shared.index
+    }
+
+    /// Appends the result of the next block on [`Self::get_parent_state`]. Readers see it when this
+    /// returns, before it is durable. It writes only when the background tasks have fallen behind
+    /// their limits. After an error nothing was appended.
+    pub fn append_executed_block(
+        &mut self,
+        executed: ExecutedBlock,
+        certificate: CommitCertificate,
+    ) -> Result<Arc<FinalizedBlock>> {
+        let header = executed.block.get_header();
+        let parent = self.get_parent_state(header)?;
+        if certificate.check_header(header).is_err() {
             return Err(StorageError::WrongBlock { slot: header.slot });
         }
         if self.is_tail_full() {
             self.shared.sync_archive()?;
         }
         self.shared.reserve_index_memory()?;
-        let executed = self.execute_block(&certified.block)?;
         // G6. No later state can yield this proof, so it is durable before the block.
-        let parent = self.shared.get_state();
         let governance = parent.get_governance();
-        if let Some(proof) = governance.build_proof(header, &certified.certificate) {
+        if let Some(proof) = governance.build_proof(header, &certificate) {
             self.store_proof(governance.get_configurations()[0].get_number() + 1, &proof)?;
         }
-        let finalized = Arc::new(executed.to_finalized(certified.certificate));
+        let finalized = Arc::new(executed.to_finalized(certificate));
         // A flush of the index writes the records of its slots first.
         if let Some(record) = executed.permanent_record {
             (self.shared.log).append_record(record, executed.state.get_permanent_log());
@@ -209,28 +225,6 @@ impl Ledger {
         (self.workers.iter())
             .filter(|(task, _)| *task == BackgroundTask::ArchiveSync)
             .for_each(|(_, worker)| worker.request_run());
-    }
-
-    /// Executes `block` on the last state, unless a speculation has done that.
-    fn execute_block(&mut self, block: &Block) -> Result<ExecutedBlock> {
-        let (state, header) = (self.shared.get_state(), block.get_header());
-        let (expected, found) = (state.get_link().slot.next(), header.slot);
-        if found != expected {
-            return Err(StorageError::UnexpectedSlot { expected, found });
-        }
-        // S1: a quorum has certified the anchor, so a difference means wrong local outcomes.
-        let anchor_link = state.get_links()[0];
-        if header.anchor != anchor_link.chain_hash {
-            return Err(StorageError::Diverged {
-                slot: anchor_link.slot,
-            });
-        }
-        match self.speculation.take() {
-            Some(executed) if executed.block.get_block_hash() == block.get_block_hash() => {
-                Ok(executed)
-            }
-            _ => delmora_execution::execute_block(&state, block, &self.shared.index),
-        }
     }
 
     fn is_tail_full(&self) -> bool {

@@ -14,7 +14,7 @@ use super::shared::Shared;
 use crate::archive::Tier;
 use crate::{PermanentLogStatistics, Result, SlotSummary, StorageStatus};
 
-/// A handle that sees every block whose [`super::Ledger::append_block`] has returned. Methods named
+/// A handle that sees every block whose [`super::Ledger::append_executed_block`] has returned. Methods named
 /// `get_*`, `is_*` and `list_*` do no I/O; the others can block on the disk or the cold store.
 /// No read returns damaged data: it fails with `Corrupt`, and the slot becomes part of a gap.
 #[derive(Clone)]

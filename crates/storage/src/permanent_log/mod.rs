@@ -8,6 +8,7 @@
 mod contents;
 mod file;
 mod rebuild;
+mod verification;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use file::{LogFile, list_log_files, measure_record};
 use parking_lot::Mutex;
 pub(crate) use rebuild::read_permanent_updates;
 use rebuild::{ReadUpdates, Rebuild};
+pub(crate) use verification::verify_permanent_log;
 
 use crate::{Directory, Result, StorageError};
 

@@ -3,6 +3,7 @@
 mod coverage;
 mod damage;
 mod history;
+mod imports;
 mod lookups;
 mod model;
 mod recovery;

@@ -239,15 +239,3 @@ fn summary_is_read_without_the_batches() {
         expected_bytes as u64
     );
 }
-
-#[test]
-fn speculation_is_used_only_for_its_own_block() {
-    let (_, mut ledger) = prepare_ledger(3);
-    let next = CHAIN.get_block(4);
-    assert_eq!(ledger.speculate_block(&CHAIN.get_block(5).block), None);
-    assert_eq!(ledger.speculate_block(&next.block), Some(next.link));
-    let header = next.block.get_header();
-    let other = crate::chain::build_block(header.slot, header.timestamp_ms, header.anchor, []);
-    assert_ne!(ledger.speculate_block(&other.block).unwrap(), next.link);
-    CHAIN.append_through(&mut ledger, 6).unwrap();
-}

@@ -1,12 +1,13 @@
 //! Builds unsigned chains; storage verifies no signature. Shared with the benchmarks.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use delmora_storage::DataDirectory;
+use delmora_storage::{DataDirectory, Ledger, Result};
 use delmora_types::dealer::deal_network;
 use delmora_types::{
-    Batch, Block, CertifiedBlock, CommitCertificate, Genesis, Hash, Manifest, MemberId, Parameters,
-    Signature, Slot, Transfer, TransferBody, ValidatorIndex, View,
+    Batch, Block, CertifiedBlock, CommitCertificate, FinalizedBlock, Genesis, Hash, Manifest,
+    MemberId, Parameters, Signature, Slot, Transfer, TransferBody, ValidatorIndex, View,
 };
 
 pub const GENESIS_TIME_MS: u64 = 1_000_000;
@@ -84,5 +85,19 @@ pub fn build_block(
     CertifiedBlock {
         block: Block::new(manifest, batches).unwrap(),
         certificate,
+    }
+}
+
+/// What the finalizer does with a certified block.
+pub trait AppendBlock {
+    fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
+}
+
+impl AppendBlock for Ledger {
+    fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
+        let state = self.get_parent_state(certified.block.get_header())?;
+        let executed =
+            delmora_execution::execute_block(&state, &certified.block, self.get_index())?;
+        self.append_executed_block(executed, certified.certificate)
     }
 }

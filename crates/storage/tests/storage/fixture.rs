@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
+use crate::chain::AppendBlock;
 use crate::chain::{
     GENESIS_TIME_MS, build_ascending_id, build_block, build_body, build_genesis,
     open_data_directory,

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use delmora_storage::{ArchiveReader, StorageError};
 use delmora_types::{Outcome, Slot};
 
+use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block};
 use crate::fixture::{Fixture, wait_until};
 

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use delmora_storage::{
     ArchiveReader, BackgroundTask, ColdStoreConfig, Ledger, LedgerOptions, LedgerReader,
+    PERMANENT_LOG_DIRECTORY,
 };
 use delmora_types::{Configuration, Genesis, MemberId, Slot, StatementHead, TransferBody};
 
 use crate::chain::{GENESIS_TIME_MS, build_ascending_id, build_body, deal_genesis};
 use crate::cold_store::{build_directory_config, get_object_path};
-use crate::fixture::{Fixture, assert_corrupt, wait_until};
+use crate::fixture::{Fixture, assert_corrupt, flip_byte, wait_until};
 use crate::simulated::{list_block_gaps, run_tasks};
 use crate::staging::{get_batches, stage_batches};
 use crate::tarball::{export_sample, extract_sample};
@@ -102,6 +103,7 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig, is_index_rebuilt
         Slot(257)..=Slot(SLOT_COUNT)
     );
     assert!(archive.read_block(Slot(10)).unwrap() == fixture.blocks[9]);
+    archive.verify_permanent_log(&fixture.genesis).unwrap();
 
     let mut ledger = open_sample(fixture, &config).unwrap();
     // A replay from slot 1 would hide an unreadable index. It would leave no table.
@@ -109,6 +111,9 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig, is_index_rebuilt
         ledger.get_reader().get_index_statistics().table_count == 0,
         is_index_rebuilt
     );
+    let log = ledger.get_reader().get_log_statistics();
+    let has_log = fixture.genesis.get_protocol_version() >= 4;
+    assert_eq!((log.file_count > 0, log.missing_record_count), (has_log, 0));
     while is_index_rebuilt && ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
     fixture.check_reader(&ledger.get_reader());
     if fixture.genesis.get_protocol_version() >= 2 {
@@ -181,6 +186,39 @@ fn lost_version_1_segment_stops_the_migration_but_later_hides_no_older_one() {
 }
 
 #[test]
+fn version_4_sample_opens_and_grows() {
+    let (mut fixture, config) = load_sample("ledger-v4", Some(WINDOW_MS));
+    check_sample(&mut fixture, config, false);
+}
+
+#[test]
+fn verification_finds_a_damaged_permanent_log() {
+    let (fixture, config) = load_sample("ledger-v4", Some(WINDOW_MS));
+    let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
+    let directory = fixture.get_data_path().join(PERMANENT_LOG_DIRECTORY);
+    let path = directory
+        .read_dir()
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    let name = path.file_name().unwrap().to_str().unwrap();
+    let assert_error = |expected: &str| {
+        let error = archive.verify_permanent_log(&fixture.genesis).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    };
+    flip_byte(&path, 200);
+    assert_error("is damaged");
+    let later_path = directory.join(name.replace("v1-000000000001", "v1-000000000002"));
+    fs::rename(&path, &later_path).unwrap();
+    assert_error("records 1 to 1 are missing");
+    let foreign_name = format!("{}{}.records", &name[..name.len() - 72], "0".repeat(64));
+    fs::rename(later_path, directory.join(foreign_name)).unwrap();
+    assert_error("is of another chain");
+}
+
+#[test]
 fn version_3_sample_opens_and_grows() {
     for name in ["ledger-v3", "ledger-v3-release-0.4.0"] {
         let (mut fixture, config) = load_sample(name, Some(WINDOW_MS));
@@ -230,6 +268,7 @@ fn check_new_sample(protocol_version: u32) {
             .join("statements/v1-000000000449.statements")
             .exists()
     });
+    wait_until(|| protocol_version < 4 || ledger.get_reader().get_log_statistics().file_count > 0);
     drop(ledger);
     let genesis_path = fixture.directory.path().join("genesis.json");
     fixture.genesis.save(genesis_path).unwrap();

@@ -15,6 +15,7 @@ use delmora_types::{
 };
 use strum::VariantArray;
 
+use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body};
 
 pub const SLOTS_PER_SEGMENT: u64 = 8;
@@ -42,7 +43,7 @@ impl ModelChain {
         Self::generate_fork(seed, slot_count, deduplication_window_ms, 0)
     }
 
-    /// Chains that differ only in `time_offset_ms` share their genesis and no block.
+    /// Chains that differ only in `time_offset_ms` share their genesis, but no block and no fingerprint.
     pub fn generate_fork(
         seed: u64,
         slot_count: u64,
@@ -63,6 +64,7 @@ impl ModelChain {
             let bodies = [4 * slot, 4 * slot + 1, 4 * slot + 2, 4 * (slot / 2)].map(|id| {
                 let mut body = build_body(0, id.into());
                 body.expires_at_ms = timestamp_ms + 1_000;
+                body.amount_minor += time_offset_ms;
                 body
             });
             let mut certified = build_block(

@@ -6,6 +6,7 @@ use delmora_storage::{Ledger, StagedBatch};
 use delmora_types::api::BlockSummary;
 use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Slot};
 
+use crate::chain::AppendBlock;
 use crate::cold_store::build_directory_config;
 use crate::fixture::{Fixture, assert_corrupt, flip_byte, wait_until};
 

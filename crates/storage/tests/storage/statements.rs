@@ -12,6 +12,7 @@ use delmora_types::{
     TransferBody, UnsignedBundle,
 };
 
+use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body};
 use crate::simulated::{
     Machine, ModelChain, TABLE_BYTES, get_segment_path, invert_byte, read_file, run_tasks,
