@@ -57,3 +57,6 @@ Tests: `a_receipt_gets_the_execution_votes_of_a_quorum_without_its_anchor`, `exe
 The cost is at most one more certificate for each slot and collector; [the measurement](../version-4-cost.md) includes it.
 
 **Limit.** A writer that is killed, or meets a halt, between the receipt and the quorum cannot save the proof. `transfer status --receipts` adds it later.
+
+**Python.** Both `write_receipts` now take the commands' path, the function through the origin of each receipt ([python-binding.md](../python-binding.md)).
+`test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left` retires the real signers, and is no longer expected to fail. For a decoded receipt the function has no client, and warns.

@@ -5,11 +5,12 @@ use std::mem;
 use std::sync::Arc;
 
 use delmora_core::{Input, VerifiedState};
+use delmora_execution::execute_block;
 use delmora_storage::{Ledger, Result};
 use delmora_types::governance::ConfigurationProof;
-use delmora_types::{Block, CertifiedBlock, ChainLink, ChainState, FinalizedBlock, Slot};
-
-use crate::BlockExecutor;
+use delmora_types::{
+    Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Slot,
+};
 
 /// Withheld blocks share one fsync up to this size.
 const MAX_WITHHELD_BYTES: usize = 8 << 20;
@@ -30,22 +31,23 @@ pub enum LedgerTask {
     StoreProof(u64, Box<ConfigurationProof>),
 }
 
-/// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model,
-/// which has the results already and ignores `executor`.
+/// Execution on a [`Ledger`], as a [`Finalizer`] uses it. Simulations of a full load substitute a model.
 pub trait BlockStore {
-    fn speculate_block(&mut self, executor: &mut BlockExecutor, block: &Block)
-    -> Option<ChainLink>;
-    fn append_block(
-        &mut self,
-        executor: &mut BlockExecutor,
-        block: CertifiedBlock,
-    ) -> Result<Arc<FinalizedBlock>>;
+    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink>;
+    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()>;
     fn sync_archive(&mut self) -> Result<Slot>;
     fn request_archive_sync(&self) {}
     fn get_durable_slot(&self) -> Slot;
     fn get_state(&self) -> Arc<ChainState>;
     fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()>;
+}
+
+/// Executes `block` on the ledger's last state, unless a speculation has done that.
+fn execute_next_block(ledger: &mut Ledger, block: &Block) -> Result<ExecutedBlock> {
+    let speculation = ledger.take_speculation(block);
+    let (state, index) = ledger.get_parent(block.get_header())?;
+    speculation.map_or_else(|| execute_block(&state, block, index), Ok)
 }
 
 impl BlockStore for Ledger {
@@ -57,20 +59,16 @@ impl BlockStore for Ledger {
         Ledger::store_proof(self, number, proof)
     }
 
-    fn speculate_block(
-        &mut self,
-        executor: &mut BlockExecutor,
-        block: &Block,
-    ) -> Option<ChainLink> {
-        executor.speculate_block(self, block)
+    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
+        let executed = execute_next_block(self, block).ok()?;
+        let link = executed.state.get_link();
+        self.keep_speculation(executed);
+        Some(link)
     }
 
-    fn append_block(
-        &mut self,
-        executor: &mut BlockExecutor,
-        block: CertifiedBlock,
-    ) -> Result<Arc<FinalizedBlock>> {
-        executor.append_block(self, block)
+    fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
+        let executed = execute_next_block(self, &certified.block)?;
+        self.append_executed_block(executed, certified.certificate)
     }
 
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()> {
@@ -103,7 +101,6 @@ pub struct LedgerProgress {
 #[derive(Default)]
 pub struct Finalizer {
     tasks: VecDeque<LedgerTask>,
-    executor: BlockExecutor,
     /// R1: a block that the WAL does not hold waits for the archive's fsync, as do all later ones.
     withheld_blocks: Vec<(Arc<FinalizedBlock>, Arc<ChainState>)>,
     /// The last slot reported as [`Input::Archived`].
@@ -141,10 +138,7 @@ impl Finalizer {
             .filter(|_| withheld_bytes < MAX_WITHHELD_BYTES)
         {
             Some(LedgerTask::Finalize { block, is_logged }) => {
-                let finalized = (
-                    store.append_block(&mut self.executor, block.clone())?,
-                    store.get_state(),
-                );
+                let finalized = (store.append_block(block.clone())?, store.get_state());
                 if *is_logged && self.withheld_blocks.is_empty() {
                     self.release_block(finalized);
                 } else {
@@ -156,7 +150,7 @@ impl Finalizer {
             Some(LedgerTask::StoreProof(number, proof)) => store.store_proof(*number, proof)?,
             Some(LedgerTask::Speculate(block)) => {
                 let block_hash = block.get_block_hash();
-                let link = store.speculate_block(&mut self.executor, block);
+                let link = store.speculate_block(block);
                 self.progress
                     .inputs
                     .extend(link.map(|link| Input::Speculated { block_hash, link }));

@@ -158,6 +158,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::BlockStore;
     use crate::WalGroup;
 
     const GENESIS_TIME_MS: u64 = 1_000_000;
@@ -230,9 +231,7 @@ mod tests {
             signatures: network.sign_message(b"storage verifies no signature", 3),
         };
         let block = Block::new(manifest, vec![batch]).unwrap();
-        (crate::BlockExecutor::default()
-            .append_block(&mut ledger, CertifiedBlock { block, certificate }))
-        .unwrap();
+        (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
         if loses_index_table {
             ledger.sync_archive().unwrap();
             while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}

@@ -4,12 +4,12 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{BackgroundTask, Ledger, LedgerOptions};
 use delmora_types::{CertifiedBlock, Genesis, Outcome, Slot};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rustix::time::ClockId;
 
-use crate::chain::AppendBlock;
 use crate::chain::{
     GENESIS_TIME_MS, build_ascending_id, build_block, build_body, build_genesis,
     open_data_directory,

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{
     DataDirectory, Directory, DiskFileSystem, FileHandle, FileSystem, Ledger, LedgerOptions,
     OpenMode, ReadRequest, SyncSite, Wal, WalOptions,
@@ -15,7 +16,6 @@ use delmora_storage::{
 use delmora_types::{CertifiedBlock, Genesis, Slot};
 use parking_lot::Mutex;
 
-use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body, build_genesis};
 use crate::get_percentile_ms;
 use crate::ledger::TRANSFERS_PER_SLOT;

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{DiskFileSystem, Ledger, LedgerOptions, OpenMode, Wal, WalOptions};
 use rustix::fs::FallocateFlags;
 use rustix::time::ClockId;
 
-use crate::chain::AppendBlock;
 use crate::chain::{build_genesis, open_data_directory};
 use crate::ledger::{TRANSFERS_PER_SLOT, generate_block};
 use crate::{get_percentile_ms, read_clock};

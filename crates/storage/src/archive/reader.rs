@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::Arc;
 
 use delmora_types::{Batch, FinalizedBlock, Genesis, Hash, Slot};
 use parking_lot::Mutex;
@@ -15,7 +14,7 @@ use super::version_1_chain::{SegmentCopies, Version1Chain};
 use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
 use crate::error::WithPath;
-use crate::permanent_log::{read_permanent_updates, verify_permanent_log};
+use crate::permanent_log::verify_permanent_log;
 use crate::{
     ColdStore, ColdStoreConfig, Directory, DiskFileSystem, OpenMode, Result, StorageError,
 };
@@ -132,15 +131,8 @@ impl ArchiveReader {
             return Ok(());
         };
         let state = decode_state(genesis, &bytes).with_path(self.directory.get_path())?;
-        verify_permanent_log(&self.root, &state, &|slot| {
-            let summary = self.read_any_copy(slot, Tier::Cold, Segment::read_summary)?;
-            let read_block = || self.read_block(slot).map(Arc::new);
-            read_permanent_updates(
-                &summary.ok_or(StorageError::Corrupt { slot })?,
-                read_block,
-                &state,
-            )
-        })
+        let parameters = state.get_configuration().get_parameters();
+        verify_permanent_log(&self.root, &state, &|slot| Ok(self.read_block(slot)?.list_index_updates(parameters)))
     }
 
     /// Returns `None` if the batch is damaged or missing.

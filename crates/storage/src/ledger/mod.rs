@@ -18,8 +18,8 @@ pub use background::BackgroundTask;
 pub use configuration_proofs::ProofStore;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    ChainLink, ChainState, CommitCertificate, ExecutedBlock, FinalizedBlock, Genesis, Header, Slot,
-    TransferIndex,
+    Block, ChainLink, ChainState, CommitCertificate, ExecutedBlock, FinalizedBlock, Genesis,
+    Header, Slot,
 };
 pub use index::{INDEX_DIRECTORY, open_index};
 pub use options::LedgerOptions;
@@ -32,6 +32,7 @@ pub use stager::BatchStager;
 use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
+use crate::index::DiskIndex;
 use crate::permanent_log::PermanentLogStore;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
@@ -41,6 +42,8 @@ use crate::{ColdStore, DataDirectory, Result, StorageError};
 /// blocks durable; dropping the ledger stops them without a final sync.
 pub struct Ledger {
     shared: Arc<Shared>,
+    /// The execution of an undecided block.
+    speculation: Option<ExecutedBlock>,
     workers: Vec<(BackgroundTask, Worker)>,
 }
 
@@ -101,6 +104,7 @@ impl Ledger {
         shared.align_index(&shared.get_state())?;
         Ok(Self {
             shared,
+            speculation: None,
             workers: Vec::new(),
         })
     }
@@ -128,8 +132,8 @@ impl Ledger {
         self.shared.run_step(task)
     }
 
-    /// Returns the state on which the block with `header` executes. Fails unless that can be the next block.
-    pub fn get_parent_state(&self, header: &Header) -> Result<Arc<ChainState>> {
+    /// Returns the state and the index on which the block with `header` executes, if it is the next one.
+    pub fn get_parent(&self, header: &Header) -> Result<(Arc<ChainState>, &DiskIndex)> {
         let state = self.shared.get_state();
         let (expected, found) = (state.get_link().slot.next(), header.slot);
         if found != expected {
@@ -142,15 +146,21 @@ impl Ledger {
                 slot: anchor_link.slot,
             });
         }
-        Ok(state)
+        Ok((state, &self.shared.index))
     }
 
-    /// Returns the index for the execution of the next block.
-    pub fn get_index(&self) -> &impl TransferIndex<Error = StorageError> {
-        &self.shared.index
+    /// Keeps the execution of an undecided block, in place of any other.
+    pub fn keep_speculation(&mut self, executed: ExecutedBlock) {
+        self.speculation = Some(executed);
     }
 
-    /// Appends the result of the next block on [`Self::get_parent_state`]. Readers see it when this
+    /// Removes the kept execution, and returns it if it is that of `block`.
+    pub fn take_speculation(&mut self, block: &Block) -> Option<ExecutedBlock> {
+        (self.speculation.take())
+            .filter(|executed| executed.block.get_block_hash() == block.get_block_hash())
+    }
+
+    /// Appends the next block, which was executed on [`Self::get_parent`]. Readers see it when this
     /// returns, before it is durable. It writes only when the background tasks have fallen behind
     /// their limits. After an error nothing was appended.
     pub fn append_executed_block(
@@ -159,7 +169,7 @@ impl Ledger {
         certificate: CommitCertificate,
     ) -> Result<Arc<FinalizedBlock>> {
         let header = executed.block.get_header();
-        let parent = self.get_parent_state(header)?;
+        let (parent, _) = self.get_parent(header)?;
         if certificate.check_header(header).is_err() {
             return Err(StorageError::WrongBlock { slot: header.slot });
         }

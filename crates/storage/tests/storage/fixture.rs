@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{ColdStoreConfig, Ledger, LedgerOptions, LedgerReader, StorageError};
 use delmora_types::api::BlockSummary;
 use delmora_types::{CertifiedBlock, FinalizedBlock, Genesis, Hash, Slot, TransferBody};
@@ -13,7 +14,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::chain::AppendBlock;
 use crate::chain::{
     GENESIS_TIME_MS, build_ascending_id, build_block, build_body, build_genesis,
     open_data_directory,

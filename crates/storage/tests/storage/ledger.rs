@@ -3,10 +3,10 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use delmora_persistence::BlockStore;
 use delmora_storage::{ArchiveReader, StorageError};
 use delmora_types::{Outcome, Slot};
 
-use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block};
 use crate::fixture::{Fixture, wait_until};
 

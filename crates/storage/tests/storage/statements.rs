@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use delmora_execution::MemoryLedger;
+use delmora_persistence::BlockStore;
 use delmora_storage::{BackgroundTask, DiskFault, Ledger, MemoryFileSystem, Result, StorageError};
 use delmora_types::api::StatementSlot;
 use delmora_types::dealer::deal_network;
@@ -12,7 +13,6 @@ use delmora_types::{
     TransferBody, UnsignedBundle,
 };
 
-use crate::chain::AppendBlock;
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body};
 use crate::simulated::{
     Machine, ModelChain, TABLE_BYTES, get_segment_path, invert_byte, read_file, run_tasks,
