@@ -132,7 +132,9 @@ impl ArchiveReader {
         };
         let state = decode_state(genesis, &bytes).with_path(self.directory.get_path())?;
         let parameters = state.get_configuration().get_parameters();
-        verify_permanent_log(&self.root, &state, &|slot| Ok(self.read_block(slot)?.list_index_updates(parameters)))
+        verify_permanent_log(&self.root, &state, &|slot| {
+            Ok(self.read_block(slot)?.list_index_updates(parameters))
+        })
     }
 
     /// Returns `None` if the batch is damaged or missing.

@@ -24,9 +24,10 @@ impl Shared {
         let Some(first_slot) = state.get_identity().map(|identity| identity.first_slot) else {
             return Ok(false);
         };
-        (self.log).run_rebuild_step(first_slot..=state.get_link().slot, &|slot| {
-            self.read_index_updates(slot)
-        })
+        let slots = first_slot..=state.get_link().slot;
+        let is_due = (self.log).run_rebuild_step(slots, &|slot| self.read_index_updates(slot))?;
+        // The step may have linked the records that execution waits for.
+        Ok(is_due | self.index.refill_from_log(self)?.is_some())
     }
 
     fn read_index_updates(&self, slot: Slot) -> Result<Vec<IndexUpdate>> {

@@ -70,7 +70,7 @@ impl ModelChain {
         )
     }
 
-    /// Chains that differ only in `time_offset_ms` share their genesis and no block.
+    /// Chains that differ only in `time_offset_ms` share their genesis, but no block and no fingerprint.
     pub fn generate_fork(
         seed: u64,
         slot_count: u64,
@@ -91,6 +91,7 @@ impl ModelChain {
             let bodies = [4 * slot, 4 * slot + 1, 4 * slot + 2, 4 * (slot / 2)].map(|id| {
                 let mut body = build_body(0, id.into());
                 body.expires_at_ms = timestamp_ms + 1_000;
+                body.amount_minor += time_offset_ms;
                 body
             });
             let mut certified = build_block(
