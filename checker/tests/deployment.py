@@ -95,16 +95,16 @@ class Deployment(Devnet):
 
     def resume_validators(self, *indexes: int) -> None:
         """Runs the `delmora resume` that `/readyz` prints on each validator that is not ready by itself."""
-        for index in indexes:
 
-            def is_ready(index: int = index) -> bool:
-                readiness = self.get_readiness(index)
-                if match := re.search("`delmora (resume [^`]+)`", readiness):
-                    # It is refused if the validator has meanwhile moved on.
-                    subprocess.run([BINARY, *match[1].split()], check=False)
-                return readiness == "ready"
+        def resume_validator(index: int) -> bool:
+            readiness = self.get_readiness(index)
+            if match := re.search("`delmora (resume [^`]+)`", readiness):
+                # It is refused if the validator has meanwhile moved on.
+                subprocess.run([BINARY, *match[1].split()], check=False)
+            return readiness == "ready"
 
-            wait_until(is_ready, f"validator {index} is ready")
+        # No validator is ready before f + 1 have resumed, so each round visits all.
+        wait_until(lambda: set(map(resume_validator, indexes)) == {True}, "the validators resume")
 
     def wipe_disks(self, *indexes: int) -> None:
         for index in indexes:
