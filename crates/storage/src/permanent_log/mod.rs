@@ -8,6 +8,7 @@
 mod contents;
 mod file;
 mod rebuild;
+mod verification;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub use file::PERMANENT_LOG_DIRECTORY;
 use file::{LogFile, list_log_files, measure_record};
 use parking_lot::Mutex;
 use rebuild::{ReadUpdates, Rebuild};
+pub(crate) use verification::verify_permanent_log;
 
 use crate::{Directory, Result, StorageError};
 
