@@ -19,7 +19,7 @@ More threads without that distinction were rejected: any number of them can hang
 
 ## Tests
 
-`a_hung_history_is_indeterminate_and_delays_no_recent_answer` in the API's tests, and `query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store` in the index's.
+`a_hung_history_delays_no_answer_of_the_live_index` in the API's tests, and `query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store` in the index's.
 `a_hung_check_of_history_delays_no_check_of_the_live_index` in the simulator covers the core's two queues; no test hangs the node's thread.
 
 ## Case

@@ -33,6 +33,7 @@ pub struct Ledger {
     /// The state after each of `blocks`.
     pub states: Vec<Arc<ChainState>>,
     pub is_history_missing: bool,
+    pub index_query_count: usize,
     pub history_query_count: usize,
     pub are_peers_silent: bool,
     pub are_execution_votes_lost: bool,
@@ -116,6 +117,7 @@ impl ChainReader for MemoryBackend {
         if ledger.is_index_corrupt {
             return Err("injected index failure".into());
         }
+        ledger.index_query_count += keys.len();
         let start_ms = self.get_chain_state().get_next_start_ms();
         let find_live_entry = |key| {
             let entry = self.executor.lock().index.get(key).copied();
