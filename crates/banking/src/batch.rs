@@ -89,7 +89,7 @@ impl<'a> Batch<'a> {
         if self.network.verifier.get_switch_slot().is_none() {
             ensure!(
                 self.is_every_id_used().await?,
-                "the file has unpaid rows, and --batch-id needs protocol version 4, whose ledger refuses an edited file. Wait for that version. {DRY_RUN_ADVICE}"
+                "not every row is proved paid under this date, and --batch-id needs protocol version 4, whose ledger refuses an edited file. Wait for that version. {DRY_RUN_ADVICE}"
             );
             return Ok(Permission::LookUp);
         }

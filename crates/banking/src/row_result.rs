@@ -185,7 +185,7 @@ impl RowResult {
         let time = TimeMs(timestamp_ms);
         match status {
             RowStatus::PaidBeforeDate => reasons.push(format!(
-                "its id was paid at {time}, under an earlier date, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date. Otherwise it is unpaid"
+                "its id was paid at {time}, under an earlier date or expiry, with expires_at_ms {}, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date, and keep its first expires_at_ms. Otherwise it is unpaid", applied.get_expires_at_ms()
             )),
             RowStatus::Finalized if applied.get_key() != subject.get_label().2 => reasons.push(format!(
                 "it was paid at {time} by its renewal, which has the id {}",

@@ -587,9 +587,50 @@ fn a_validator_that_does_not_serve_its_old_blocks_breaks_p4() {
 }
 
 #[test]
-fn a_record_file_of_another_format_version_is_refused() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "delmora-records 5\n").unwrap();
-    let error = History::read_files(&[file.path().into()]).err().unwrap();
-    assert!(format!("{error:#}").contains("the release that wrote it"));
+fn a_sample_of_each_format_version_yields_its_report() {
+    for (version, offered_transfers, latency_p99_ms) in [(2, 489, 1363.0), (3, 489, 823.0)] {
+        let path = format!(
+            "{}/tests/samples/version-{version}.records",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+        assert_eq!((report.violations, report.faults.len()), (0, 1));
+        assert_eq!(
+            (
+                report.load.offered_transfers,
+                report.load.latency_p99_ms.round()
+            ),
+            (offered_transfers, latency_p99_ms)
+        );
+    }
+}
+
+#[test]
+fn a_sample_of_format_version_4_yields_its_surge_and_expired_bytes() {
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/samples/version-4.records"
+    );
+    let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+    assert_eq!(
+        (
+            report.violations,
+            report.load.offered_transfers,
+            report.load.expired_transfers
+        ),
+        (0, 616, 276)
+    );
+    assert_eq!(report.chain.expired_bytes_percent.round(), 45.0);
+    assert_eq!(report.load.surges[0].last_expiry_ms, Some(2042.0));
+}
+
+#[test]
+fn a_sample_of_format_version_5_yields_its_report() {
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/samples/version-5.records"
+    );
+    let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+    assert_eq!((report.violations, report.load.offered_transfers), (0, 371));
+    assert_eq!(report.load.latency_p99_ms.round(), 515.0);
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use delmora_types::View;
 use parking_lot::Mutex;
 
 use super::delta::{DeltaCoder, Direction};
@@ -14,7 +15,15 @@ use super::record::{NetworkSummary, Record};
 
 /// File name extension of record files.
 pub const RECORD_EXTENSION: &str = "records";
-const VERSION_LINE: &str = "delmora-records 6\n";
+const VERSION_LINE: &[u8] = b"delmora-records 6\n";
+/// Earlier versions have a subset of the record kinds.
+const READABLE_VERSION_LINES: [&[u8]; 5] = [
+    b"delmora-records 2\n",
+    b"delmora-records 3\n",
+    b"delmora-records 4\n",
+    b"delmora-records 5\n",
+    VERSION_LINE,
+];
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -46,7 +55,7 @@ impl Recorder {
     pub fn create_file(path: &Path, network: &NetworkSummary) -> Result<Self> {
         let mut file = File::create_new(path)
             .with_context(|| format!("cannot create record file {}", path.display()))?;
-        file.write_all(VERSION_LINE.as_bytes())?;
+        file.write_all(VERSION_LINE)?;
         let mut writer = RecordWriter {
             path: path.to_owned(),
             encoder: zstd::Encoder::new(file, COMPRESSION_LEVEL)?,
@@ -54,7 +63,7 @@ impl Recorder {
             last_flush: Instant::now(),
             first_error: None,
         };
-        writer.write_value(network)?;
+        writer.write_value(&(network, network.backup_views))?;
         writer.encoder.flush()?;
         Ok(Self(Arc::new(Mutex::new(writer))))
     }
@@ -84,16 +93,22 @@ pub fn read_record_file(
     path: &Path,
 ) -> Result<(NetworkSummary, impl Iterator<Item = Result<Record>> + use<>)> {
     let file_bytes = std::fs::read(path)?;
-    let compressed = (file_bytes.strip_prefix(VERSION_LINE.as_bytes())).with_context(|| {
-        format!("the first line is not {VERSION_LINE:?}; read a record file with the release that wrote it")
-    })?;
+    let compressed = READABLE_VERSION_LINES
+        .iter()
+        .find_map(|line| file_bytes.strip_prefix(*line))
+        .context("the first line is not \"delmora-records\" with a version from 2 to 6")?;
     let mut bytes = Vec::new();
     let is_truncated = match zstd::Decoder::new(compressed)?.read_to_end(&mut bytes) {
         Ok(_) => false,
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => true,
         Err(error) => return Err(error.into()),
     };
-    let (network, remaining) = postcard::take_from_bytes(&bytes)?;
+    let (mut network, mut remaining): (NetworkSummary, _) = postcard::take_from_bytes(&bytes)?;
+    (network.backup_views, remaining) = match READABLE_VERSION_LINES[3..].iter().any(|line| file_bytes.starts_with(line)) {
+        true => postcard::take_from_bytes(remaining)?,
+        // Every coin view of those runs has a certificate of `View::DECISION`.
+        false => (View::DECISION.0 - 1, remaining),
+    };
     let (mut offset, mut delta_coder) = (
         bytes.len() - remaining.len(),
         DeltaCoder::new(Direction::Decode),

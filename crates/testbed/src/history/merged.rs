@@ -141,6 +141,7 @@ impl History {
     pub fn add_record(&mut self, record: Record) -> Result<()> {
         match record {
             Record::LoadStarted(plan) => self.add_shard(*plan)?,
+            Record::LoadStartedV2(plan) => self.add_shard(plan.into())?,
             Record::ConflictingCompleted(completion) => self
                 .get_last_shard()?
                 .conflicting_completions
@@ -218,6 +219,7 @@ impl History {
             Record::ExpiredIncluded { slot, byte_count } => {
                 self.expired_bytes.insert(slot, byte_count);
             }
+            Record::Fault(fault) => self.faults.push(fault),
             Record::FaultsRemoved { time_ms } => {
                 self.faults_removed_ms = Some(
                     self.faults_removed_ms

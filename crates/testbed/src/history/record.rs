@@ -9,7 +9,7 @@ use std::ops::Range;
 use delmora_types::{Genesis, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::workload::LoadPlan;
+use crate::workload::{IdFormat, LoadPlan, Signing, TransferSizes, Workload};
 
 /// The first 8 bytes of a SHA-256 hash: enough to detect a difference that nobody searched for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,7 +40,8 @@ pub struct NetworkSummary {
     pub slot_interval_ms: u64,
     /// Size limit of a block.
     pub max_block_bytes: usize,
-    /// Higher views are coin views.
+    /// Higher views are coin views. It follows the other fields from version 5 of a record file on.
+    #[serde(skip)]
     pub backup_views: u32,
 }
 
@@ -65,6 +66,8 @@ impl From<&Genesis> for NetworkSummary {
 /// variants at the end and change none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
+    /// [`Record::LoadStarted`] in a file of format version 2.
+    LoadStartedV2(LoadPlanV2),
     /// Transfers of one bank completed.
     Completed(Completion),
     /// A client verified a receipt for this block.
@@ -96,6 +99,8 @@ pub enum Record {
     CountersIncreased(Vec<(String, f64)>),
     /// An auditor read a whole block.
     Audited(AuditedBlock),
+    /// [`Record::ScheduledFault`] in a file of format version 2.
+    Fault(FaultInterval),
     /// Every fault without an end was removed at this Unix time, after the measurement.
     FaultsRemoved {
         /// Unix time.
@@ -153,7 +158,7 @@ pub enum Record {
     Credited(Completion),
     /// A change of the configuration came into force, or failed.
     Changed(ChangeOutcome),
-    /// An audited block holds expired transfers.
+    /// An audited block holds expired transfers. Since format version 4.
     ExpiredIncluded {
         /// The block's slot.
         slot: u64,
@@ -177,6 +182,48 @@ mod json_text {
         deserializer: D,
     ) -> Result<T, D::Error> {
         serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+/// The fields of a [`LoadPlan`] and its [`Workload`] in format version 2.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadPlanV2 {
+    rate: f64,
+    bank_count: u32,
+    zipf_exponent: f64,
+    transfer_bytes: TransferSizes,
+    bulk_rate: f64,
+    id_format: IdFormat,
+    home_validator: Option<usize>,
+    seed: u64,
+    start_time_ms: u64,
+    warmup_ms: u64,
+    duration_ms: u64,
+    banks: Vec<u32>,
+}
+
+impl From<LoadPlanV2> for LoadPlan {
+    fn from(plan: LoadPlanV2) -> Self {
+        Self {
+            workload: Workload {
+                rate: plan.rate,
+                banks: plan.bank_count,
+                zipf_exponent: plan.zipf_exponent,
+                transfer_bytes: plan.transfer_bytes,
+                bulk_rate: plan.bulk_rate,
+                id_format: plan.id_format,
+                signing: Signing::Single,
+                home_validator: plan.home_validator,
+                ..Workload::default()
+            },
+            seed: plan.seed,
+            start_time_ms: plan.start_time_ms,
+            warmup_ms: plan.warmup_ms,
+            duration_ms: plan.duration_ms,
+            validity_ms: u64::MAX,
+            surges: Vec::new(),
+            banks: plan.banks,
+        }
     }
 }
 

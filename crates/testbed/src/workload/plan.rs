@@ -63,6 +63,9 @@ pub struct Workload {
     pub shared_home: Option<SharedHome>,
     /// Number of validators that each bank knows.
     pub known_validators: usize,
+    /// Record files before format version 6 have it. It has no effect.
+    #[serde(skip_serializing)]
+    pub failover_strategy: Option<String>,
     /// After each such period without a result, the bank itself sends a transfer to one more of its validators.
     pub resend_after_ms: Option<u64>,
     /// At this interval, each bank looks up transfers that have been without a result for as long.
@@ -99,6 +102,7 @@ impl Default for Workload {
             shared_home: None,
             follow_statements: false,
             known_validators: 3,
+            failover_strategy: None,
             resend_after_ms: None,
             poll_interval_ms: None,
             conflict_percent: 0.0,
