@@ -74,3 +74,11 @@ The statement check, its recency, the import of early UUIDv7s, the statement's d
 A progress marker that is signed before its imports have receipts first failed none, because the crash test delivered every withheld import in the end. It now also runs with those imports lost.
 
 The mock had hidden one fault that real processes showed: validators' history let the import of an id's first use hide the receipt of its second. The client's answer was `indeterminate`, not wrong.
+
+## A final expiry beside a paid renewal
+
+A model tester submitted a stored, signed transfer again after its renewal was paid, and got `expired` as a final answer. Only the calls on whole payments looked for the derived id.
+`look_up_transfers` now takes their path, and a signed submission looks up the renewal before it calls an expiry final. That costs one lookup for each such expiry.
+The absence of a renewal has no proof, and another process can still send one, so only `cancelled` excludes it.
+
+The same tester paid `INV-1` and `INV-1 ` through Python's `make_dated_id`. It now refuses what `derive_transfer_id` refuses or normalizes. Normalizing would have given Python and Rust different ids for one text.

@@ -1,7 +1,7 @@
 # Contradictions in the promises of release 0.3.1
 
 A model that did not write the code listed 30 points where the documents of 0.3.1 (9d3eda2) promised less than the requirements, contradicted each other, or excused a fault.
-Another model compared each with the documents, the journal and parts of the code at 16edfc4. It ran nothing. "Open" names a [known issue](../README.md#known-issues).
+Another model compared each with the documents, the journal and parts of the code at 16edfc4. It ran nothing. "Open" names a [known issue](../docs/known-issues.md).
 
 | Id | Contradiction | State |
 |---|---|---|

@@ -5,66 +5,57 @@ Each cost is the one that the bug's file records, which also has the conditions 
 
 ## Open and partly fixed
 
-These are the README's [known issues](../../README.md#known-issues), which give each trigger, workaround and test.
+These are the [known issues](../../docs/known-issues.md), which give each trigger, workaround and test.
 
 | Id | Bug | State | Cost | Tried |
 |---|---|---|---|---|
-| [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Partly fixed | One more round of requests for a reference; 80 to 140 a second from a cold store | A search of every random id was built, and exceeds the validators' reads. UUIDs get a budget |
-| [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Partly fixed | 24 bytes for each row; up to 10 s of search; recurring ids need `--reuse-ids` | A date record and a sampled search are merged. A local index was built; its first run takes hours for each year of the chain |
-| [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Partly fixed | 2 s and three windows of the statement for each batch | The local index of KB5. Ids by line number and a lock transfer were rejected |
-| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal is taken for a separate payment | Partly fixed | 24 bytes for each renewal; a repeat must keep `--previous-date` | A renewal record is merged. Inference from the date record left rows unsent, and was reverted |
-| [KB11](kb11-cut-amount-and-future-date.md) | A cut CSV file pays less | Partly fixed | Some complete files need a final newline or `--control-sum` | Requiring the newline refused complete files, and was reverted |
-| [KB12](kb12-saved-proofs-after-set-change.md) | Saved proofs fail after a set change | Partly fixed | Commands that save proofs end 16 s later; 930 bytes for each anchor | A wait in `delmora.write_receipts` took 16.2 s for each call, and was reverted |
-| [KB13](kb13-retired-keys-prove-expiry.md) | Retired keys prove false answers | Partly fixed | A few requests a minute; no `expired` after a minute of a halt, or with a clock a minute ahead | Asking all endpoints and a recent anchor are merged. Refusing the rest would end receipts and payments in a halt |
 | [KB14](kb14-lookup-of-old-receipts.md) | Slow disks: lookups fail, backlogs clear late | Partly fixed | 4 MiB of cache | Lookups are fixed. A longer wait for the previous proposal cleared no backlog |
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
-| [KB17](kb17-long-recheck.md) | A recheck of 12 hours after 0.2.0 | Partly fixed | One more manifest save for 256 flush intervals | Two longer waits are fixed. No sound check without the blocks was found |
-| [KB21](kb21-clock-step-at-restart.md) | A lasting clock step enters the chain | Partly fixed | A common reboot extends an outage by up to a quarter, at most five minutes | `clock.json`, a hold at the first calibration and a wait after a boot are merged. Four further rules were rejected |
-| [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid revocation lists, readable keys, handshakes | Partly fixed | Readable keys need `chmod`; some withdrawals need a restart | All but the forged list are fixed. It equals a key rollover, so no code was tried |
 | [KB24](kb24-no-fault-margin.md) | A change leaves no fault margin | Partly fixed | That of KB285 | The version switch is fixed. Waiting for joining validators violated liveness in three tests |
-| [KB26](kb26-stale-index.md) | A stale index gives wrong outcomes | Partly fixed | An index of 0.1.0 answers nothing during one comparison; a non-atomic copy can rebuild its index | Waiting for unreadable blocks was built twice, and stopped intact validators |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
-| [KB28](kb28-faults-of-protocol-version-2.md) | Faults of protocol version 2 | Open | None recorded | None in version 2, whose execution cannot change. Version 3 has the fixes |
-| [KB31](kb31-fork-by-an-ended-set.md) | A restored quorum forks the chain | Partly fixed | `delmora init`; a floor of 32 s for a moved directory; up to 5 s at a quorum's restart | Copy detection and a wait for peers are merged. Four inputs from outside a snapshot were not built |
-| [KB42](kb42-shifted-csv-columns.md) | An unquoted delimiter shifts columns | Partly fixed | Some valid files need quotes or a trailing delimiter | Rules for amounts and for a comma with a space are merged. The rest has the bytes of a valid row |
-| [KB44](kb44-rewritten-references.md) | A rewritten reference pays again | Partly fixed | References such as `OUT-27` need their UUID | Known conversions are refused. A wider rule refused ordinary references, and was narrowed |
-| [KB47](kb47-pending-renewal-is-expired.md) | A row with a pending renewal is `expired` | Partly fixed | 2 s for a command with expired rows; no `expired` in a halt | A record and a wait of eight blocks are merged. Believing `pending` lets one liar block a row |
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Partly fixed | In a halt with a hung validator, some lookups take their whole timeout | Growing timeouts and waits for slow validators are merged. Waiting after `f + 1` answers would delay every call in a halt |
-| [KB104](kb104-rollback-in-a-halt.md) | A rollback in a halt goes undetected | Partly fixed | At most one fsync every 2 s | Watermarks get their own fsync. The rest is as in KB31 |
 | [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
-| [KB235](kb235-restart-revokes-an-override.md) | An outage revokes a fresh override | Open | None recorded | Keeping the override after progress forked the chain, and was reverted |
-| [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Partly fixed | A resumed batch costs as much as a new one; one that version 1 paid in part needs ids | Edits that share a row are refused. Version 1 has no statements that could show the rest |
 | [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
 | [KB272](kb272-kernel-receive-buffers.md) | Faulty peers fill kernel buffers | Partly fixed | A link carries 2 to 4 MiB in a round trip | Locked buffers cut 3,168 MiB to 396. Four further options were not built |
-| [KB290](kb290-converted-references.md) | A converted reference pays again | Open | None recorded | The checks of KB238. The rest has the bytes of a new reference |
-| [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Open | None recorded | Validators drop such bodies, and the commands sign fewer replacements. Execution cannot change |
-| [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Open | None recorded | A marker in the data directory blocked release 0.3.1 too |
 | [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
 | [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Partly fixed | One more lookup for each row under protocol version 1 | Paid files report at once. The other two waits have an argument, and no attempt |
-| [KB371](kb371-isolated-origin-drops-a-transfer.md) | An isolated origin drops a pending transfer | Open | None recorded | None: the WAL would need the time of each admission |
+| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Open | None recorded | Cancellations migrate first, and lookups before the id's range read the statement. Three options for submissions would stall members or depend on history |
 
 ## Closed
 
-† marks a file that records a remaining limit, which has no row among the known issues. "See" names the known issue that remains of a bug, or that its fix caused.
+† marks a file that records a remaining limit. "See" names the known issue that remains of a bug, or that its fix caused.
 
 | Id | Bug | State | Cost |
 |---|---|---|---|
 | [KB1](kb1-accepted-transfers-expire.md) | Accepted transfers expired | Fixed | With KB72, a halt under attack clears in 14.0 s instead of 12.2 |
 | [KB2](kb2-floods-starve-banks.md) | Floods starved honest banks | Fixed † | Small banks' p99 in `saturation` is 7.2 s instead of 4.0; new known misses; more resubmissions |
 | [KB3](kb3-listed-validators-clear-an-id.md) | Two validators' statuses cleared an id | Fixed | With at most `f` listed, 200,000 rows take 22.2 s instead of 14.5 |
+| [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Fixed in version 4; see KB405 | [That of version 4](../version-4-cost.md) |
+| [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Fixed in version 4 | That of KB4; a recurring reference needs its period |
+| [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Fixed in version 4 † | One marker for each batch |
 | [KB7](kb7-repeat-without-id.md) | A repeat without `--id` paid twice | Fixed | `--config` needs `--id` |
 | [KB8](kb8-stale-parameters.md) | Stale parameters gave two deadlines | Fixed | `compute_expiry_ms` returns a `Result` |
 | [KB9](kb9-unpaid-with-later-date.md) | Another date proved a paid row unpaid | Fixed | `not_paid` needs the whole statement and a network |
+| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal is taken for a separate payment | Fixed in version 4 † | That of KB5 |
+| [KB11](kb11-cut-amount-and-future-date.md) | A cut CSV file pays less | Fixed † | More complete files need a final newline |
+| [KB12](kb12-saved-proofs-after-set-change.md) | Saved proofs fail after a set change | Fixed in version 4 † | At most one more certificate a slot |
+| [KB13](kb13-retired-keys-prove-expiry.md) | Retired keys prove false answers | Absences are fixed † | An expiry needs a quorum |
 | [KB16](kb16-backlog-on-narrow-links.md) | A backlog did not clear on narrow links | Fixed | QUIC is removed, whose p99 at 1% loss was 566 ms against 623; repeats up to 4 s later |
+| [KB17](kb17-long-recheck.md) | A recheck of 12 hours after 0.2.0 | Gone with the recheck | Such an index is rebuilt |
 | [KB18](kb18-lookups-that-never-finish.md) | Slow lookups never finished | Fixed † | None recorded |
 | [KB19](kb19-slow-headers-hold-a-python-call.md) | Slow headers held a Python call | Fixed | A response below 100 kB/s can fail |
 | [KB20](kb20-memory-of-faulty-peers.md) | Faulty peers added memory | Fixed; see KB272 | One thread; temporary files |
+| [KB21](kb21-clock-step-at-restart.md) | A lasting clock step enters the chain | Fixed † | A clock step, or a boot after an hour, needs operators |
+| [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid revocation lists, readable keys, handshakes | Fixed | Every issuer needs a complete list |
 | [KB23](kb23-unsafe-settings.md) | Three operator mistakes | Fixed † | A duplicate key costs 30 s and a floor; a resumption needs a new key |
 | [KB25](kb25-held-transfers-unknown.md) | Held transfers were `unknown` | Fixed | A request during a state sync waits for a block |
+| [KB26](kb26-stale-index.md) | A stale index gives wrong outcomes | Fixed | An unchecked index is rebuilt |
+| [KB28](kb28-faults-of-protocol-version-2.md) | Faults of protocol version 2 | Gone with version 2 | None |
 | [KB29](kb29-testbed-reports.md) | The testbed reported P6 and P4 | No product bug found | None recorded |
 | [KB30](kb30-forbidden-submission.md) | A 403 gave `Indeterminate` | Fixed | None recorded |
 | [KB30](kb30-monitoring-gaps.md) | Missing alerts | Fixed | One `statvfs` every 10 s |
+| [KB31](kb31-fork-by-an-ended-set.md) | A restored quorum forks the chain | Fixed † | A common reboot with a silent validator needs operators |
 | [KB32](kb32-empty-quorum-forks.md) | Empty directories forked the chain | Fixed | With over `2f` lost disks, no answers until an override |
 | [KB33](kb33-transient-read-errors.md) | A read error destroyed data | Fixed | A bad sector is repaired 60 s later; a longer outage can need an operator |
 | [KB34](kb34-adopted-lost-tables.md) | A paid transfer was proved `expired` | Fixed | An index that lost a table is rechecked, and can be unready meanwhile |
@@ -75,9 +66,12 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB39](kb39-set-below-its-floors.md) | A set took over below its floors | Fixed | Such a change waits up to 32 s |
 | [KB40](kb40-unpaid-row-is-confirmed.md) | An unpaid row was confirmed | Fixed | A changed expiry no longer confirms a row; one more result type |
 | [KB41](kb41-status-id-confirms-another-date.md) | `status --id` confirmed another date | Fixed | None |
+| [KB42](kb42-shifted-csv-columns.md) | An unquoted delimiter shifts columns | A limit | Some valid files need quotes or a trailing delimiter |
 | [KB43](kb43-lagging-validators-hide-the-tip.md) | Lagging validators hid the tip | Fixed † | New batches and open comparisons wait for a block, and fail in a halt |
+| [KB44](kb44-rewritten-references.md) | A rewritten reference pays again | A limit | References such as `OUT-27` need their UUID |
 | [KB45](kb45-reused-id-with-other-content.md) | A reused id did not stop its file | Fixed | None |
 | [KB46](kb46-second-renewal-with-reuse-ids.md) | A second renewal paid again | Fixed | With `--reuse-ids`, a probe for each window |
+| [KB47](kb47-pending-renewal-is-expired.md) | A row with a pending renewal is `expired` | Fixed in version 4 | `expired` is open until a cancellation |
 | [KB48](kb48-forged-period-and-fields.md) | `verify` accepted forged fields | Fixed | An export takes 6.3 s in a debug build, against 3.8 s in 0.3.1 |
 | [KB49](kb49-unpaid-with-creditor-statement.md) | The creditor's statement proved non-payment | Fixed | `--genesis` needs `--member` |
 | [KB50](kb50-three-decimal-amount.md) | JOD `1.250` was misread | Fixed | Such a file needs `--decimal-separator` |
@@ -136,6 +130,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB101](kb101-escaped-export-refused.md) | A counterparty's text broke a statement | Fixed | None |
 | [KB102](kb102-verify-after-cold-store.md) | `verify` asked for a removed cold store | Fixed | One read for each segment |
 | [KB103](kb103-override-with-an-intact-laggard.md) | A laggard signed nothing after an override | Fixed | None |
+| [KB104](kb104-rollback-in-a-halt.md) | A rollback in a halt goes undetected | Fixed | That of KB31 |
 | [KB105](kb105-streams-on-retired-validator.md) | Streams hung on a retired validator | Fixed | Its streams of old blocks are aborted too |
 | [KB106](kb106-paid-transfer-pending-after-state-sync.md) | A paid transfer was `pending` | Fixed | One index read for each such resubmission |
 | [KB107](kb107-read-outages-add-up.md) | Two read outages added up | Fixed | One thread, and one read a second for each failed range |
@@ -204,9 +199,11 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Fixed † | `verify --config` makes one request for each slot |
 | [KB233](kb233-show-without-proofs.md) | `show` printed a replaced key | Fixed | None recorded |
 | [KB234](kb234-statement-after-the-switch.md) | `statement` failed after the switch | Fixed | None recorded |
+| [KB235](kb235-restart-revokes-an-override.md) | An outage revokes a fresh override | Fixed † | One more WAL record |
 | [KB236](kb236-no-submission-after-the-switch.md) | Submissions failed after the switch | Fixed; see KB299 | They pause for one window |
 | [KB237](kb237-pending-across-the-switch.md) | A transfer was paid twice across the switch | Fixed; see KB291 | Such a row blocks its file until a window before its expiry |
 | [KB238](kb238-misdecoded-references.md) | A misdecoded reference was paid again | Fixed; see KB290 | A row that was paid so needs its UUID |
+| [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Gone with version 1 | None |
 | [KB260](kb260-full-disk-counts-as-a-signer.md) | A full disk counted as a signer | Fixed | A validator with a failing archive loses its views |
 | [KB261](kb261-approvers-of-a-scheduled-set.md) | `propose` stated the old quorum | Fixed | None |
 | [KB271](kb271-unwritten-messages-on-a-hung-disk.md) | Messages for a hung disk were unbounded | Fixed | A burst far ahead of the disk is sent again |
@@ -221,6 +218,9 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB287](kb287-abandoned-configuration-proof.md) | An abandoned proof spread | Fixed; see KB296 | One comparison for each proof and block |
 | [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable object counted as stored | Fixed † | One failing read in each scrub step |
 | [KB289](kb289-predecessor-withdraws-a-revocation.md) | A predecessor hid a revocation | Fixed † | Appended certificates must be renewed |
+| [KB290](kb290-converted-references.md) | A converted reference pays again | Fixed | References are printable ASCII |
+| [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Gone with version 1 | None |
+| [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Gone with version 2 | None |
 | [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | A request that is over 6 s deep in a backlog can be sent twice |
 | [KB300](kb300-recorded-row-paid-without-a-batch-id.md) | A recorded row was paid again after release 0.1.0 | Fixed | One more lookup for each resumed row, on a network that began with version 1 |
 | [KB301](kb301-outage-exits-like-an-invalid-file.md) | An outage gave the exit status of an invalid file | Fixed | `verify` and `reconcile` have exit status 3 |
@@ -239,6 +239,11 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB360](kb360-cut-last-value.md) | A cut last id was paid twice | Fixed; see KB11 | A complete file of that shape needs a final newline |
 | [KB361](kb361-ordinary-text-refused-as-misdecoded.md) | Ordinary references were refused as misdecoded | Fixed; see KB290 | A few isolated misdecoded characters pass |
 | [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291, KB371 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |
+| [KB371](kb371-isolated-origin-drops-a-transfer.md) | An isolated origin drops a pending transfer | Gone with version 1 | None |
 | [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed † | A key change cannot be undone |
 | [KB390](kb390-statement-of-another-chain.md) | A second chain's statement proved `not_paid` | Fixed † | `verify --config` needs a validator for statements and exports |
 | [KB400](kb400-eviction-within-the-local-budget.md) | Segments within the local budget were evicted | Fixed | One more local read for each adoption |
+| [KB401](kb401-invisible-characters.md) | An invisible character gave a second id | Fixed | That of KB290 |
+| [KB402](kb402-verify-of-a-pipe.md) | `verify` failed on a pipe | Fixed | None |
+| [KB403](kb403-s3-proxy-variables.md) | The S3 store followed `http_proxy` | Fixed | A proxy needs an option |
+| [KB404](kb404-verify-counts-another-validator.md) | `verify --config` counted another validator's answer | Fixed | A partial list of endpoints gives exit status 3 |

@@ -12,4 +12,8 @@ Found by a model in the design of version 4. Open.
 
 The migration imports such ids, so the exposure ends with it.
 
+Release 0.4.0's client searched for such a use, so this is a regression, which its test shows. A model tester found two more effects, both fixed: `cancel` gave `cancelled` for the paid id, and a
+submission before the id's range advised to submit it later. A cancellation now migrates first, and outside its range an unmigrated member's dated id is checked against the statement
+(`a_uuid_v7_that_version_3_paid_long_before_its_time_is_found_and_not_cancelled`).
+
 **Test.** `a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid_again` is expected to fail.
