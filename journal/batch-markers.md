@@ -44,3 +44,9 @@ four validators and the command share three cores of a machine with a load avera
 
 We expected 0.4.0 to slow down with age. It did not here: its search of a few local, nearly empty windows is cheap, and its cost came from cold stores, which this does not measure.
 `the_requests_of_a_file_do_not_depend_on_the_age_of_the_chain` counts the requests at 10 and 5,100 windows: one submission and at most one lookup for a new row, and two lookups for a paid one.
+
+## Names that version 4 paid without a marker
+
+A model tester paid a batch after the switch with release 0.4.0, and another through its `--dry-run` output. An edit of either was then paid again, since only uses before the switch counted as evidence.
+Now any used row of the debtor does, also on a genesis of version 4, at one more lookup for each row of a new name. A run that raced with the marker's owner looks for the marker again before it refuses.
+A file with every row edited stays undetected there: reading the statement after the switch would cost every later batch three windows of it.

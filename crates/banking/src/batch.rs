@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::{Client, PaymentResult, PaymentStatus};
+use delmora_client::{Client, Finality, PaymentResult, PaymentStatus};
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{
-    Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, TransferKey, derive_batch_marker_id,
+    Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, Transfer, TransferKey,
+    derive_batch_marker_id,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::OnceCell;
@@ -128,17 +129,15 @@ impl<'a> Batch<'a> {
                     // Another run may have taken this marker and paid rows during the check.
                     (look_up_marker().await?).ok_or_else(|| self.describe_refusal(*row_count))?
                 }
-                (None, _) => {
-                    if previous.is_none()
-                        && let Some(permission) = self.check_unmarked_rows(debtor_member).await?
-                    {
-                        return Ok(permission);
-                    }
-                    let body = self.marker.to_body(key, 0);
-                    (self.client.submit_marker(&body, secret_key).await).with_context(|| {
-                        format!("the marker of --batch-id {:?} has no receipt", self.name)
-                    })?
-                }
+                (None, Some(_)) => self.submit_marker(key, secret_key).await?,
+                (None, None) => match self.check_unmarked_rows(debtor_member).await.transpose() {
+                    None => self.submit_marker(key, secret_key).await?,
+                    // The used rows may likewise be those of a run that has just taken the marker.
+                    Some(result) => match look_up_marker().await? {
+                        Some(found) => found,
+                        None => return result,
+                    },
+                },
             };
             match stored.as_ref().get_marker() {
                 Some(marker) if marker == self.marker => break,
@@ -153,6 +152,18 @@ impl<'a> Batch<'a> {
             }
         }
         Ok(Permission::Sign)
+    }
+
+    async fn submit_marker(
+        &self,
+        key: TransferKey,
+        secret_key: &SecretKey,
+    ) -> Result<(Transfer, Finality)> {
+        (self
+            .client
+            .submit_marker(&self.marker.to_body(key, 0), secret_key)
+            .await)
+            .with_context(|| format!("the marker of --batch-id {:?} has no receipt", self.name))
     }
 
     fn describe_refusal(&self, row_count: u64) -> anyhow::Error {
@@ -226,18 +237,14 @@ impl<'a> Batch<'a> {
             .all(|row_use| matches!(row_use, RowUse::Used(_))))
     }
 
-    /// Checks a name without a marker against the payments before protocol version 4, which has none.
-    /// Returns `None` if the name is free.
+    /// Checks a name without a marker against the payments that had none: those before protocol version 4,
+    /// of release 0.4.0, and of `--dry-run` output. Returns `None` if the name is free.
     async fn check_unmarked_rows(&self, debtor: MemberId) -> Result<Option<Permission>> {
-        let Some(switch_slot) =
-            (self.network.verifier.get_switch_slot()).filter(|slot| *slot > Slot(1))
-        else {
-            return Ok(None);
-        };
+        let switch_slot = self.network.verifier.get_switch_slot().unwrap_or(Slot(1));
         let uses = self.look_up_uses().await?;
-        let is_earlier_use =
-            |row_use: &RowUse| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot);
-        let paid_index = uses.iter().position(is_earlier_use);
+        // In version 4, the rows of another debtor have their own marker.
+        let is_earlier_use = |(row, row_use): (&Row, &RowUse)| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot || row.get_key().debtor_member == debtor);
+        let paid_index = self.rows.iter().zip(uses).position(is_earlier_use);
         if paid_index.is_some() && self.is_every_id_used().await? {
             return Ok(Some(Permission::LookUp));
         }
@@ -255,7 +262,7 @@ impl<'a> Batch<'a> {
             (None, None) => return Ok(None),
         };
         bail!(InvalidInput(format!(
-            "--batch-id {:?} was used before protocol version 4, so the ledger cannot tell whether the file was edited since: {evidence}. Nothing was sent. {DRY_RUN_ADVICE}",
+            "--batch-id {:?} was used without a marker, as before protocol version 4, so the ledger cannot tell whether the file was edited since: {evidence}. Nothing was sent. {DRY_RUN_ADVICE}",
             self.name
         )))
     }
@@ -267,6 +274,9 @@ impl<'a> Batch<'a> {
         debtor: MemberId,
         switch_slot: Slot,
     ) -> Result<Option<String>> {
+        if switch_slot <= Slot(1) {
+            return Ok(None);
+        }
         let configuration = self.client.get_configuration();
         let dates_ms = self
             .rows

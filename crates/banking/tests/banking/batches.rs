@@ -197,6 +197,26 @@ async fn an_empty_name_is_refused() {
     );
 }
 
+#[tokio::test]
+async fn a_name_that_version_4_paid_without_a_marker_refuses_an_edit() {
+    let fixture = Fixture::start().await;
+    let (text, mut output) = (format_batch(&[1, 2]), Vec::new());
+    write_rows(&fixture.parse_rows(&text, 0, None), &mut output).unwrap();
+    let summary = fixture
+        .submit_text(str::from_utf8(&output).unwrap(), 0)
+        .await;
+    assert_counts(summary, &[(Finalized, 2)]);
+    assert_counts(
+        fixture.submit_text(&text, 0).await,
+        &[(AlreadyFinalized, 2)],
+    );
+    assert_refused(
+        fixture.submit_text(&format_batch(&[1, 3]), 0).await,
+        "line 2 is paid",
+    );
+    assert_eq!(fixture.list_paid_amounts().await, [1, 2]);
+}
+
 /// Starts a chain of protocol version 3 that paid `amounts` at `age`.
 async fn start_version_3(amounts: &[u64], age: u64) -> Fixture {
     let fixture = Fixture::connect_mock(

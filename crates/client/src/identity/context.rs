@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use super::history::History;
 use crate::pool::Pool;
 use crate::submitter::AttemptQueue;
-use crate::tip::find_tip;
+use crate::tip::{find_tip, wait_for_current_slot};
 use crate::{ClientConfig, Error};
 
 /// The imports between two progress markers.
@@ -106,7 +106,13 @@ impl Identity {
         if self.pool.verifier.get_switch_slot().is_none() {
             self.pool.fetch_configuration().await?;
         }
-        self.find_last_legacy_slot().await?.ok_or_else(|| {
+        let mut last_slot = self.find_last_legacy_slot().await?;
+        // The switch is reported as in force just before its first slot is decided.
+        if last_slot.is_none() && self.pool.verifier.get_switch_slot().is_some() {
+            _ = wait_for_current_slot(&self.pool).await;
+            last_slot = self.find_last_legacy_slot().await?;
+        }
+        last_slot.ok_or_else(|| {
             Error::Unsupported(format!(
                 "{operation} needs protocol version 4, which is not in force on this network yet"
             ))

@@ -104,7 +104,10 @@ pub fn read_record_file(
         Err(error) => return Err(error.into()),
     };
     let (mut network, mut remaining): (NetworkSummary, _) = postcard::take_from_bytes(&bytes)?;
-    (network.backup_views, remaining) = match READABLE_VERSION_LINES[3..].iter().any(|line| file_bytes.starts_with(line)) {
+    (network.backup_views, remaining) = match READABLE_VERSION_LINES[3..]
+        .iter()
+        .any(|line| file_bytes.starts_with(line))
+    {
         true => postcard::take_from_bytes(remaining)?,
         // Every coin view of those runs has a certificate of `View::DECISION`.
         false => (View::DECISION.0 - 1, remaining),
