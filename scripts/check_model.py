@@ -100,9 +100,9 @@ def build_rejoin_search(byzantine_count: int, removed_rule: str) -> Search:
 
 
 def list_all_searches() -> list[Search]:
-    for module, rules in [("Slot", RULE_VIEWS), ("Rejoin", REJOIN_RULES)]:
+    for module, rules in [("Slot", set(RULE_VIEWS)), ("Rejoin", set(REJOIN_RULES))]:
         text = (MODEL_DIRECTORY / f"{module}.tla").read_text()
-        if set(re.findall(r'HasRule\("(.+?)"\)', text)) != set(rules):
+        if set(re.findall(r'HasRule\("(.+?)"\)', text)) != rules:
             sys.exit(f"this script does not list exactly the rules of {module}.tla")
     return [
         *(build_slot_search(views, NO_REMOVED_RULE) for views in ["LLC", "LSC", "LCC"]),

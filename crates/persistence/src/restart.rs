@@ -166,20 +166,28 @@ mod tests {
 
     #[test]
     fn restored_transfers_are_pending_unless_they_are_already_final() {
-        assert_only_undecided_transfers_are_restored(false);
+        assert_only_undecided_transfers_are_restored(3, false, 2);
+        // A permanent entry decides every later attempt.
+        assert_only_undecided_transfers_are_restored(4, false, 1);
     }
 
     #[test]
     fn a_lost_index_table_restores_no_paid_transfer() {
-        assert_only_undecided_transfers_are_restored(true);
+        assert_only_undecided_transfers_are_restored(3, true, 2);
+        assert_only_undecided_transfers_are_restored(4, true, 2);
     }
 
-    fn assert_only_undecided_transfers_are_restored(loses_index_table: bool) {
+    fn assert_only_undecided_transfers_are_restored(
+        protocol_version: u32,
+        loses_index_table: bool,
+        expected_count: usize,
+    ) {
         let parameters = Parameters {
             deduplication_window_ms: Some(WINDOW_MS),
             ..Parameters::new(GENESIS_TIME_MS)
         };
         let network = deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 1).unwrap();
+        let network = network.with_protocol_version(protocol_version).unwrap();
         let (genesis, keys) = (&network.genesis, &network.validator_keys[0]);
         let network_id = genesis.get_network_id();
         let sign_transfer = |id, lifetime_ms| {
@@ -274,6 +282,9 @@ mod tests {
             now,
             |_| {},
         );
-        assert_eq!(recovered.unwrap().pending_transfers, transfers[1..]);
+        assert_eq!(
+            recovered.unwrap().pending_transfers,
+            transfers[1..=expected_count]
+        );
     }
 }

@@ -163,7 +163,7 @@ mod tests {
         Payload::Record(record).encode(&mut encoding);
         assert_eq!(
             encoding,
-            [12, 1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1]
+            [12, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 1]
         );
     }
 

@@ -303,7 +303,7 @@ fn verify_distinguishes_another_chain_from_an_outage() {
     assert_output("verify first-statement.jsonl", 1, "VOID");
     assert_output("verify first-blocks.jsonl", 1, "VOID");
     let unpaid = "verify second-statement.jsonl --unpaid rows.csv";
-    assert_output(unpaid, 0, ",not_paid,");
+    assert_output(unpaid, 1, ",not_paid_yet,");
 
     stop_validators(validators.split_off(2));
     assert_output("verify", 3, "unreachable");

@@ -377,7 +377,12 @@ fn list_record_files(paths: &[PathBuf]) -> Result<BTreeSet<PathBuf>> {
             .is_some_and(|name| name == RECORD_EXTENSION)
     };
     let mut files = BTreeSet::new();
-    for entry in paths.iter().flat_map(walkdir::WalkDir::new) {
+    // A validator's permanent log has the same extension.
+    let list_entries = |path| {
+        let entries = walkdir::WalkDir::new(path).into_iter();
+        entries.filter_entry(|entry| entry.file_name() != delmora_storage::PERMANENT_LOG_DIRECTORY)
+    };
+    for entry in paths.iter().flat_map(list_entries) {
         let entry = entry?;
         if entry.path().is_file() && (entry.depth() == 0 || has_extension(entry.path())) {
             files.insert(entry.path().canonicalize()?);
