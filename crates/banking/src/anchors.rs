@@ -149,7 +149,12 @@ impl<'a> AnchorSource<'a> {
     }
 
     async fn wait_for_quorum_votes(&self, slot: Slot) -> Option<Arc<SlotProof>> {
-        if self.verifier.get_configuration().get_protocol_version() < 4 {
+        if !self
+            .verifier
+            .get_configuration()
+            .get_rules()
+            .has_permanent_ids()
+        {
             return None;
         }
         for delay_ms in VOTE_RETRY_DELAYS_MS {

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Batch, ChainState, Coin, CoinShare, Hash, SecretKey, Slot, ValidatorIndex, View,
+    Batch, ChainState, Coin, CoinShare, Configuration, Hash, SecretKey, Slot, ValidatorIndex, View,
 };
 
 use crate::Committee;
 use crate::message::build_coin_message;
-use crate::recovery::{ProvedConfigurations, verify_proofs};
 
 /// A self-contained computation. The driver calls [`Job::compute_result`].
 #[derive(Debug)]
@@ -222,6 +221,23 @@ fn count_valid_prefix<T>(items: &[T], mut verify: impl FnMut(&[T]) -> bool) -> u
         }
     }
     valid_count
+}
+
+pub(crate) type ProvedConfigurations = Vec<(ConfigurationProof, Configuration)>;
+
+/// Returns the longest prefix of `proofs` that follows from `previous`.
+pub(crate) fn verify_proofs(
+    previous: &Committee,
+    proofs: Vec<ConfigurationProof>,
+) -> ProvedConfigurations {
+    let mut latest = Configuration::clone(previous);
+    let verify_proof = |proof: ConfigurationProof| {
+        latest = proof
+            .verify(&latest, &*previous.verifier.bind_configuration(&latest))
+            .ok()?;
+        Some((proof, latest.clone()))
+    };
+    proofs.into_iter().map_while(verify_proof).collect()
 }
 
 #[cfg(test)]

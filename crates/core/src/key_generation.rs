@@ -1,13 +1,13 @@
-//! A participant's side of the key generation (G4), and the coin shares that result.
+//! A participant's side of the key generation (G4).
 
 use delmora_types::governance::{GovernanceRecord, ValidatorAction};
-use delmora_types::{CoinPublicKey, CoinSecretShare, CoinShare, Configuration, Slot};
+use delmora_types::{Configuration, Slot};
 
 use crate::context::Context;
 use crate::job::Task;
 use crate::message::Status;
 use crate::outbox::Outbox;
-use crate::{Committee, Message, Mutation};
+use crate::{Message, Mutation};
 
 /// Actions that are still due after this many slots are sent again, through another origin.
 const RESEND_SLOTS: u64 = 6;
@@ -103,57 +103,5 @@ impl KeyGeneration {
             self.attempt_count += 1;
             outbox.send_message(vec![origins[index]], Message::Records(records));
         }
-    }
-}
-
-/// The own share of each generated key in the window, or `None` if this validator has none.
-#[derive(Default)]
-pub(crate) struct CoinShares(Vec<(CoinPublicKey, Option<CoinSecretShare>)>);
-
-impl CoinShares {
-    pub fn recover(context: &Context) -> Self {
-        let mut shares = Self::default();
-        for committee in context.membership.get_window() {
-            let known = context
-                .coin_shares
-                .find_share(committee)
-                .or(shares.find_share(committee))
-                .cloned();
-            let share = known.unwrap_or_else(|| {
-                context
-                    .chain
-                    .state
-                    .get_governance()
-                    .recover_coin_share(committee, &context.secret_key)
-            });
-            shares.0.push((committee.get_coin_public_key(), share));
-        }
-        shares
-    }
-
-    fn find_share(&self, committee: &Committee) -> Option<&Option<CoinSecretShare>> {
-        Some(
-            &self
-                .0
-                .iter()
-                .find(|(key, _)| *key == committee.get_coin_public_key())?
-                .1,
-        )
-    }
-
-    pub fn sign_share(
-        &self,
-        context: &Context,
-        committee: &Committee,
-        message: &[u8],
-    ) -> Option<CoinShare> {
-        if committee.get_coin_public_key() == context.genesis.get_coin_public_key() {
-            return Some(context.signer.sign_coin_share(message));
-        }
-        Some(
-            context
-                .signer
-                .sign_with_share(self.find_share(committee)?.as_ref()?, message),
-        )
     }
 }

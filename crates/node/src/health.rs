@@ -5,7 +5,7 @@ mod warnings;
 
 use std::time::Duration;
 
-use delmora_core::{Report, Retirement};
+use delmora_core::Retirement;
 
 pub(crate) use self::progress::{NonVoters, get_network_slot};
 use self::progress::{describe_progress, describe_unknown_set, get_stall};
@@ -38,7 +38,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         .then(|| {
             format!(
                 "restoring the archive: {missing_block_count} slots are missing, and {}",
-                describe_holders(report)
+                warnings::describe_holders(report)
             )
         }),
         describe_signing_state(report, &state.config_file),
@@ -90,14 +90,6 @@ pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
         let seconds = duration.as_secs();
         format!("disk hung: {store_name}: a read, write or fsync has not returned for {seconds} s")
     })
-}
-
-fn describe_holders(report: &Report) -> String {
-    format!(
-        "only {} of {} validators can sign and store the whole chain, so replace no disk",
-        report.count_holders(),
-        report.peers.len()
-    )
 }
 
 pub(crate) fn describe_retirement(retirement: Retirement) -> &'static str {

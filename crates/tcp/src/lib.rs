@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod linux;
+mod queue_sizes;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
@@ -10,6 +11,7 @@ pub use linux::{
     measure_queues, shorten_retransmission_timeout, tune_for_any_peer, tune_for_bursts,
     unlock_receive_buffer,
 };
+pub use queue_sizes::QueueSizes;
 
 /// Does nothing: only Linux can grow a receive buffer without disabling its autotuning.
 #[cfg(not(target_os = "linux"))]
@@ -51,13 +53,4 @@ pub fn get_bbr_failure_count() -> u64 {
 #[cfg(not(target_os = "linux"))]
 pub fn measure_queues<S>(_socket: &S) -> std::io::Result<QueueSizes> {
     Err(std::io::ErrorKind::Unsupported.into())
-}
-
-/// The kernel memory of a socket's queues, packet overhead included.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct QueueSizes {
-    /// Data that was received and not read.
-    pub receive_bytes: usize,
-    /// Data that was written and not acknowledged.
-    pub send_bytes: usize,
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 
-use crate::QueueSizes;
+use crate::queue_sizes::QueueSizes;
 
 /// One full block, or the backlog of a large bank that fails over.
 const BURST_BYTES: usize = 2 << 20;

@@ -11,8 +11,8 @@ use crate::error::ensure;
 use crate::parameters::check_range;
 use crate::search::find_sorted_index;
 use crate::{
-    CoinPublicKey, Hash, MemberId, Parameters, ProtocolVersion, PublicKey, Result, SignatureSet,
-    Slot, TransferRef, ValidatorIndex, codec,
+    CoinPublicKey, Hash, MemberId, Parameters, ProtocolVersion, PublicKey, Result, Slot,
+    TransferRef, ValidatorIndex, codec,
 };
 
 /// A validator's public data.
@@ -319,13 +319,6 @@ impl Configuration {
     /// Returns whether `index` is one of the validators.
     pub fn has_validator(&self, index: ValidatorIndex) -> bool {
         self.find_validator(index).is_some()
-    }
-
-    /// Returns whether `f + 1` of these validators are among `signatures`, so that one signer is honest
-    /// (G7). The signatures are not verified; an index has one key in all configurations.
-    pub fn has_honest_signer(&self, signatures: &SignatureSet) -> bool {
-        let own = (signatures.iter()).filter(|(signer, _)| self.has_validator(*signer));
-        own.count() > self.get_max_faults()
     }
 
     /// The number of changes before this configuration.

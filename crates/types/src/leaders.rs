@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::legacy::{ProtocolVersion, rotate_leaders};
+use crate::legacy::ProtocolVersion;
 use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
 
 /// Backups are preferably the first leaders of this many slots earlier. Validators have just seen
@@ -201,4 +201,25 @@ fn exclude_regions<'a>(
         candidates.retain(is_kept);
     }
     candidates
+}
+
+/// Protocol version 1: a fixed rotation over which each region's validators are spread evenly.
+fn rotate_leaders(
+    configuration: &Configuration,
+    slot: Slot,
+    view_count: usize,
+) -> Vec<ValidatorIndex> {
+    let (regions, mut order) = (configuration.list_regions(), Vec::new());
+    for (region, members) in regions.iter().enumerate() {
+        for (index, validator) in members.iter().enumerate() {
+            let phase = (index * regions.len() + region) as u64 * (1 << 32) / members.len() as u64;
+            order.push((phase, *validator));
+        }
+    }
+    order.sort_unstable();
+    let rotation = order.iter().map(|(_, validator)| *validator).cycle();
+    rotation
+        .skip((slot.0 % order.len() as u64) as usize)
+        .take(view_count)
+        .collect()
 }

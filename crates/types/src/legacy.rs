@@ -1,10 +1,6 @@
 //! How the protocol versions differ. Validators run versions 3 and 4, but sync from the genesis and
 //! audits execute the slots of every version again.
 
-use crate::error::ensure;
-use crate::governance::{GovernanceRecord, Operation};
-use crate::{Configuration, Result, Slot, ValidatorIndex};
-
 /// The rules of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProtocolVersion {
@@ -78,44 +74,4 @@ impl ProtocolVersion {
             _ => window + 1,
         }
     }
-
-    /// In version 1, the upgrade is the only record of its slot, because it takes effect at once.
-    pub(crate) fn check_record(self, record: &GovernanceRecord, change_count: u64) -> Result<()> {
-        self.require_upgrade(matches!(record, GovernanceRecord::Change { .. }) && change_count == 0)
-    }
-
-    /// In version 1, a change consists of the upgrade.
-    pub(crate) fn check_operations(self, operations: &[Operation]) -> Result<()> {
-        self.require_upgrade(matches!(operations, [Operation::SetProtocolVersion { .. }]))
-    }
-
-    fn require_upgrade(self, is_upgrade: bool) -> Result<()> {
-        ensure!(
-            self > Self::V1 || is_upgrade,
-            "record",
-            "protocol version 1 accepts only the change to version 2"
-        );
-        Ok(())
-    }
-}
-
-/// Protocol version 1: a fixed rotation over which each region's validators are spread evenly.
-pub(crate) fn rotate_leaders(
-    configuration: &Configuration,
-    slot: Slot,
-    view_count: usize,
-) -> Vec<ValidatorIndex> {
-    let (regions, mut order) = (configuration.list_regions(), Vec::new());
-    for (region, members) in regions.iter().enumerate() {
-        for (index, validator) in members.iter().enumerate() {
-            let phase = (index * regions.len() + region) as u64 * (1 << 32) / members.len() as u64;
-            order.push((phase, *validator));
-        }
-    }
-    order.sort_unstable();
-    let rotation = order.iter().map(|(_, validator)| *validator).cycle();
-    rotation
-        .skip((slot.0 % order.len() as u64) as usize)
-        .take(view_count)
-        .collect()
 }

@@ -92,13 +92,13 @@ pub use parameters::Parameters;
 pub use primitives::{
     Hash, MemberId, PublicKey, Signature, Slot, ValidatorIndex, View, build_signed_message,
 };
-pub use receipt::{
-    ExpandedReceipt, InclusionProof, Receipt, ReceiptBuilder, ReceiptPaths, decode_receipts,
-    encode_receipts,
-};
+pub use receipt::builder::ReceiptBuilder;
+pub use receipt::list::{decode_receipts, encode_receipts};
+pub use receipt::{ExpandedReceipt, InclusionProof, Receipt, ReceiptPaths};
 pub use signature_set::SignatureSet;
 pub use slot_proof::{ExecutionProof, SlotProof};
 pub use slot_summary::SlotSummary;
 pub use statement::{BodyLocation, StatementHead, StatementStep, StatementTree};
-pub use transfer::{EncodedBody, Transfer, TransferBody, TransferKey, TransferRef};
+pub use transfer::encoded_body::EncodedBody;
+pub use transfer::{Transfer, TransferBody, TransferKey, TransferRef};
 pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid, iter_distinct_signatures};

@@ -1,10 +1,10 @@
 //! Receipts: proofs of a transfer's outcome in a certified block (R7).
 
 mod batch_proof;
-mod builder;
+pub(crate) mod builder;
 mod expanded;
-mod list;
-mod table;
+pub(crate) mod list;
+pub(crate) mod table;
 
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -17,10 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::openapi::{RefOr, Schema};
 
 use self::batch_proof::Leaf;
-pub use self::builder::ReceiptBuilder;
 pub use self::expanded::{ExpandedReceipt, InclusionProof};
-pub use self::list::{decode_receipts, encode_receipts};
-pub(crate) use self::table::{RowReference, TableRow, read_table, write_table};
 use crate::error::ensure;
 use crate::{
     Configuration, Outcome, OutcomeProof, Result, Signature, SlotProof, TransferRef, Verifier,

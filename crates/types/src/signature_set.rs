@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::ensure;
-use crate::{Claim, Error, Result, Signature, ValidatorIndex, Verifier, codec};
+use crate::{Claim, Configuration, Error, Result, Signature, ValidatorIndex, Verifier, codec};
 
 /// The bitmap size that covers every [`ValidatorIndex`].
 const MAX_BITMAP_BYTES: usize = (u16::MAX as usize + 1) / 8;
@@ -143,5 +143,14 @@ impl BorshDeserialize for SignatureSet {
             })
         };
         signers.map(read_entry).collect::<io::Result<_>>().map(Self)
+    }
+}
+
+impl Configuration {
+    /// Returns whether `f + 1` of these validators are among `signatures`, so that one signer is honest
+    /// (G7). The signatures are not verified; an index has one key in all configurations.
+    pub fn has_honest_signer(&self, signatures: &SignatureSet) -> bool {
+        let own = (signatures.iter()).filter(|(signer, _)| self.has_validator(*signer));
+        own.count() > self.get_max_faults()
     }
 }

@@ -1,6 +1,6 @@
 //! Signed transfers: the wire encoding and a zero-copy view of it.
 
-mod encoded_body;
+pub(crate) mod encoded_body;
 mod json;
 
 use std::io::{self, Read, Write};
@@ -8,7 +8,6 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-pub use self::encoded_body::EncodedBody;
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
 use crate::marker::{MARKER_PREFIX, Marker};

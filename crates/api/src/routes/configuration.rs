@@ -120,7 +120,11 @@ pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError>
         let chain_state = chain_state.ok_or_else(|| {
             ApiError::service_unavailable(format!("no schedule of slot {slot} is in memory"))
         })?;
-        if chain_state.get_configuration().get_protocol_version() < 2 {
+        if !chain_state
+            .get_configuration()
+            .get_rules()
+            .has_execution_summary()
+        {
             let detail = format!("slot {slot} ran protocol version 1, which has no schedule_hash");
             return Err(ApiError::not_found("slot", detail));
         }

@@ -85,7 +85,7 @@ pub(super) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Opt
     let configurations = list_configurations(verifier);
     let latest = configurations
         .last()
-        .filter(|latest| latest.get_protocol_version() > 1)?;
+        .filter(|latest| latest.get_rules().has_execution_summary())?;
     let first = (configurations.iter())
         .find(|configuration| configuration.find_member(member).is_some())?;
     Some(

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_types::{Coin, CoinShare, Hash, Signature, ValidatorIndex, View};
 
-use super::rank_lock_view;
-use crate::Config;
 use crate::message::{Certificate, Lock, Timeout, TimeoutCertificate, Vote};
+use crate::{Config, Mutation};
 
 /// Votes of one view and kind.
 #[derive(Default)]
@@ -120,4 +119,11 @@ impl ShareTally {
             .extend(senders.iter().map(|sender| (*sender, None)));
         self.is_combining = false;
     }
+}
+
+/// Orders locks by view, with "no lock" below a lock in view 0.
+pub(crate) fn rank_lock_view(config: &Config, lock_view: Option<View>) -> Option<View> {
+    lock_view.or(config
+        .is_mutated(Mutation::RankNoLockAsViewZero)
+        .then_some(View(0)))
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use delmora_types::{Parameters, ValidatorIndex};
 use strum::EnumCount;
 
-use super::Rejection;
+use super::rejection::Rejection;
 use crate::fair_share::FairQueue;
 use crate::message::{Item, MAX_BATCH_BYTES};
 use crate::{Lane, Membership, Message};

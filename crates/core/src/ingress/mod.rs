@@ -4,6 +4,7 @@
 mod bans;
 mod cache;
 mod lanes;
+mod rejection;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use delmora_types::{Claim, Hash, ValidatorIndex, find_invalid};
 pub(crate) use self::bans::Bans;
 use self::cache::{RecentCertificates, SignatureCache};
 pub use self::lanes::ReplyCredits;
+pub use self::rejection::Rejection;
 use self::validation::{PendingChecks, Validator};
 use crate::{Membership, Message, Setup};
 
@@ -33,34 +35,6 @@ impl<T> Deref for Verified<T> {
 
     fn deref(&self) -> &T {
         &self.0
-    }
-}
-
-/// Why a message was refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum Rejection {
-    #[error("the message is for a finalized slot")]
-    Stale,
-    #[error("the message type is unknown to this release")]
-    UnknownType,
-    #[error("the signers are not known to be validators")]
-    UnknownSigners,
-    #[error("malformed message: {0}")]
-    Malformed(&'static str),
-    #[error("a signature does not verify")]
-    InvalidSignature,
-    #[error("a coin or coin share does not verify")]
-    InvalidCoin,
-}
-
-impl Rejection {
-    /// Returns whether no honest validator can be the cause, whatever its release and its progress.
-    pub fn is_misbehavior(self) -> bool {
-        match self {
-            Self::Stale | Self::UnknownType | Self::UnknownSigners => false,
-            Self::Malformed(_) | Self::InvalidSignature | Self::InvalidCoin => true,
-        }
     }
 }
 

@@ -8,8 +8,8 @@ use delmora_types::{
     build_attestation_message, build_checkpoint_message, build_execution_message,
 };
 
-use super::Rejection;
 use super::cache::SignatureCache;
+use super::rejection::Rejection;
 use crate::agreement::rank_lock_view;
 use crate::message::{
     BatchOffer, Certificate, Lock, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Proposal, Route, Statement,

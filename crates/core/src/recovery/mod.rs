@@ -11,8 +11,9 @@ mod state_exchange;
 mod status;
 mod sync;
 
-pub(crate) use self::fetcher::{Fetcher, fetch_certificates, send_due_requests};
-pub(crate) use self::proof_chain::{ProofChain, ProvedConfigurations, verify_proofs};
+pub(crate) use self::fetcher::Fetcher;
+pub(crate) use self::fetcher::requests::{fetch_certificates, send_due_requests};
+pub(crate) use self::proof_chain::ProofChain;
 pub(crate) use self::rejoin::{PeerWatermarks, Rejoin, RestoredRejoin};
 pub(crate) use self::server::Server;
 pub(crate) use self::state_exchange::StateExchange;

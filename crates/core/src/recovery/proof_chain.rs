@@ -2,33 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use delmora_types::ValidatorIndex;
 use delmora_types::governance::ConfigurationProof;
-use delmora_types::{Configuration, ValidatorIndex};
 
 use crate::context::Context;
 use crate::job::Task;
 use crate::outbox::Outbox;
-use crate::{Committee, Message, timing};
+use crate::{Message, timing};
 
 /// A reply has at most this size, or one proof.
 const MAX_REPLY_BYTES: usize = 128 << 10;
-
-pub(crate) type ProvedConfigurations = Vec<(ConfigurationProof, Configuration)>;
-
-/// Returns the longest prefix of `proofs` that follows from `previous`.
-pub(crate) fn verify_proofs(
-    previous: &Committee,
-    proofs: Vec<ConfigurationProof>,
-) -> ProvedConfigurations {
-    let mut latest = Configuration::clone(previous);
-    let verify_proof = |proof: ConfigurationProof| {
-        latest = proof
-            .verify(&latest, &*previous.verifier.bind_configuration(&latest))
-            .ok()?;
-        Some((proof, latest.clone()))
-    };
-    proofs.into_iter().map_while(verify_proof).collect()
-}
 
 #[derive(Default)]
 pub(crate) struct ProofChain {

@@ -4,10 +4,10 @@ use delmora_types::governance::{GovernanceRecord, TrustedConfiguration};
 use delmora_types::{Configuration, Slot, ValidatorIndex};
 
 use super::Replica;
+use crate::coin_shares::CoinShares;
+use crate::job::ProvedConfigurations;
 use crate::job::Task;
-use crate::key_generation::CoinShares;
 use crate::message::SyncContent;
-use crate::recovery::ProvedConfigurations;
 use crate::{Membership, Message, Mutation, Retirement, Role, StopReason};
 
 impl Replica {

@@ -12,10 +12,10 @@ use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
+use crate::job::verify_proofs;
 use crate::outbox::Outbox;
 use crate::recovery::{
     PeerWatermarks, Rejoin, RestoredRejoin, Server, StateExchange, StatusSchedule, Synchronizer,
-    verify_proofs,
 };
 use crate::routing::Router;
 use crate::{Mutation, Now, Record, Setup};

@@ -3,13 +3,13 @@
 //! They leave `/readyz` at 200, because one cause, such as a shared cold store, would otherwise
 //! remove every validator from its load balancer at once.
 
+use delmora_core::Report;
 use delmora_network::PeerCounters;
 use delmora_storage::{ColdStoreStatus, get_async_read_error};
 use delmora_types::ValidatorIndex;
 use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
 
-use super::describe_holders;
 use super::progress::{
     NonVoters, describe_unknown_set, describe_validators, get_network_slot, get_stall,
 };
@@ -119,4 +119,12 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         banned,
         duplicate_key,
     }
+}
+
+pub(super) fn describe_holders(report: &Report) -> String {
+    format!(
+        "only {} of {} validators can sign and store the whole chain, so replace no disk",
+        report.count_holders(),
+        report.peers.len()
+    )
 }

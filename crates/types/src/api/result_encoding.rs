@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::{SubmitResponse, TransferResult, TransferStatus};
 use crate::error::ensure;
-use crate::receipt::{RowReference, TableRow, read_table, write_table};
+use crate::receipt::table::{RowReference, TableRow, read_table, write_table};
 use crate::{
     AbsenceCertificate, Error, MemberId, Receipt, ReceiptPaths, Result, Sibling, SignatureSet,
     Slot, SlotProof, Transfer, codec, merkle,

@@ -10,8 +10,8 @@ use crate::error::ensure;
 use crate::identity_state::IdLimitChange;
 use crate::parameters::{MAX_JSON_INTEGER, check_range};
 use crate::{
-    Configuration, ConfigurationContents, Error, Hash, MemberId, MemberInfo, Parameters, PublicKey,
-    Result, Transfer, ValidatorIndex, build_signed_message, codec,
+    Configuration, ConfigurationContents, Error, Hash, MemberId, MemberInfo, Parameters,
+    ProtocolVersion, PublicKey, Result, Transfer, ValidatorIndex, build_signed_message, codec,
 };
 
 /// A changed `max_block_bytes` holds the largest batch, so that no accepted transfer or record is stranded.
@@ -370,6 +370,22 @@ impl ConfigurationContents {
         );
         current_ms.get_or_insert(window_ms.unwrap_or(Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS));
         self.protocol_version = version;
+        Ok(())
+    }
+}
+
+impl ProtocolVersion {
+    /// In version 1, a change consists of the upgrade.
+    fn check_operations(self, operations: &[Operation]) -> Result<()> {
+        self.require_upgrade(matches!(operations, [Operation::SetProtocolVersion { .. }]))
+    }
+
+    pub(super) fn require_upgrade(self, is_upgrade: bool) -> Result<()> {
+        ensure!(
+            self > Self::V1 || is_upgrade,
+            "record",
+            "protocol version 1 accepts only the change to version 2"
+        );
         Ok(())
     }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use super::{Receipt, read_table, write_table};
+use super::Receipt;
+use super::table::{read_table, write_table};
 use crate::error::ensure;
 use crate::{Error, Result, SlotProof, Transfer, codec};
 

@@ -312,3 +312,10 @@ impl<'a> Executor<'a> {
         })
     }
 }
+
+impl ProtocolVersion {
+    /// In version 1, the upgrade is the only record of its slot, because it takes effect at once.
+    fn check_record(self, record: &GovernanceRecord, change_count: u64) -> Result<()> {
+        self.require_upgrade(matches!(record, GovernanceRecord::Change { .. }) && change_count == 0)
+    }
+}

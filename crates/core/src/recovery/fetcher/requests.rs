@@ -1,0 +1,200 @@
+//! Which missing items are requested, when, and from which peers (R4).
+
+use std::collections::BTreeMap;
+
+use delmora_types::{Hash, Slot, ValidatorIndex};
+
+use super::Fetch;
+use crate::chain::iter_slots;
+use crate::context::Context;
+use crate::data::{DataStore, Pool};
+use crate::message::{Item, MAX_BLOCK_BATCHES};
+use crate::outbox::Outbox;
+use crate::recovery::sync::get_last_distant_slot;
+use crate::timers::Timer;
+use crate::timing;
+use crate::{Event, Message, Role};
+
+/// Asks for the certificates near the tip that `peer`'s status claims.
+pub(crate) fn fetch_certificates(context: &Context, store: &mut DataStore, peer: ValidatorIndex) {
+    let Some(status) = context.peers.get_status(peer).copied() else {
+        return;
+    };
+    if context.is_excluded() || context.membership.get_role(peer) != Some(Role::Active) {
+        return;
+    }
+    let next = context.chain.delivered.next();
+    let last_claimed = status.finalized + u64::from(64 - status.certified.leading_zeros());
+    let first = next.max(get_last_distant_slot(context).next());
+    for slot in iter_slots(first..=last_claimed.min(context.chain.get_window_end())) {
+        // A false claim for a future slot would use up the quick first attempts.
+        let has_started = context
+            .chain
+            .get_schedule(slot)
+            .is_some_and(|schedule| schedule.start_ms <= context.get_clock_ms());
+        if status.has_certificate(slot)
+            && store.blocks.get_certificate(slot).is_none()
+            && (has_started || slot == next)
+        {
+            store.fetcher.add_fetch(
+                slot,
+                Item::Certificate,
+                Some(peer),
+                store.get_fetch_start_ms(context, slot),
+            );
+        }
+    }
+}
+
+fn is_needed(context: &Context, store: &DataStore, slot: Slot, item: Item) -> bool {
+    match item {
+        _ if slot <= context.chain.delivered || store.blocks.is_complete(slot) => false,
+        Item::Certificate => store.blocks.get_certificate(slot).is_none(),
+        Item::Manifest(block_hash) => store.blocks.get_manifest(slot, &block_hash).is_none(),
+        Item::Batch(digest) => store.pool.get_quota_owner(&digest).is_some(),
+    }
+}
+
+/// Returns the validator of the own region that is asked first for `item`. It asks the source and passes
+/// the reply on, so an item that all lack leaves the source once for each region.
+fn select_repairer(context: &Context, slot: Slot, item: Item) -> Option<ValidatorIndex> {
+    let offset = match item {
+        Item::Batch(Hash(digest)) => u16::from_be_bytes([digest[2], digest[3]]).into(),
+        Item::Certificate | Item::Manifest(_) => slot.0,
+    };
+    let members = context.membership.get_region_members(context.own_index);
+    context.select_relays(members, offset)[0].filter(|repairer| *repairer != context.own_index)
+}
+
+/// Returns a peer of each of the two nearest other regions, which hold a batch that only the own region's
+/// relays withheld. One region can be mostly faulty, but a second reply would add to a congestion.
+fn select_remote_peers(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
+    let offset = slot.0 + context.membership.get_location(context.own_index).1 as u64;
+    let mut peers: Vec<_> = (context.committee.get_regions().iter())
+        .filter(|members| !members.contains(&context.own_index))
+        .filter_map(|members| context.select_relays(members, offset)[0])
+        .collect();
+    peers.sort_by_key(|peer| context.peers.get_round_trip_ms(*peer));
+    peers.truncate(if context.get_timing().is_congested() {
+        1
+    } else {
+        2
+    });
+    peers
+}
+
+/// Picks the peers for a later attempt. Items of one slot and attempt get the same peers, so that they
+/// share a request.
+fn select_peers(context: &Context, seed: &[u8], slot: Slot, attempt: u32) -> Vec<ValidatorIndex> {
+    let mut candidates = context.get_all_peers();
+    // Liveness must not depend on the failure detector, so some attempts ignore it.
+    candidates.retain(|peer| attempt % 4 == 3 || context.peers.is_responsive(*peer));
+    let Hash(random) = Hash::compute(&[seed, &slot.0.to_be_bytes(), &attempt.to_be_bytes()]);
+    let offset = usize::from(u16::from_be_bytes([random[0], random[1]]));
+    (0..candidates.len().min(2))
+        .map(|index| candidates[(offset + index) % candidates.len()])
+        .collect()
+}
+
+/// Returns a peer that claims to hold `item`. Repeated requests for a batch spread over all its
+/// proposers.
+fn select_source(
+    context: &Context,
+    pool: &Pool,
+    slot: Slot,
+    item: Item,
+    fetch: &Fetch,
+) -> Option<ValidatorIndex> {
+    let offset = context.own_index.to_usize() + slot.0 as usize + fetch.attempt as usize / 2;
+    let source = match item {
+        Item::Batch(digest) if fetch.attempt > 1 => pool.select_source(&digest, offset),
+        _ => fetch.source,
+    };
+    source.filter(|source| *source != context.own_index)
+}
+
+pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
+    let now_ms = context.now.monotonic_ms;
+    if store.fetcher.next_due_ms <= now_ms {
+        let mut fetches = std::mem::take(&mut store.fetcher.fetches);
+        fetches.retain(|(slot, item), _| is_needed(context, store, *slot, *item));
+        let timing = store.get_fetch_timing(context);
+        let reply_delays = &mut store.fetcher.reply_delays;
+        let reply_delay_ms = reply_delays.get_common_delay_ms(
+            context.committee.iter_validators(),
+            context.committee.get_max_faults(),
+            now_ms,
+        );
+        let mut selections = BTreeMap::new();
+        let mut requests: BTreeMap<(ValidatorIndex, Slot), Vec<Item>> = BTreeMap::new();
+        for (&(slot, item), fetch) in fetches
+            .iter_mut()
+            .filter(|(_, fetch)| fetch.due_ms <= now_ms)
+        {
+            let (mut peers, is_source_asked) = match fetch.attempt {
+                0 => {
+                    let repairer = select_repairer(context, slot, item);
+                    let peers = repairer
+                        .into_iter()
+                        .chain(select_remote_peers(context, slot));
+                    (peers.collect(), repairer.is_none())
+                }
+                attempt => {
+                    let select = || select_peers(context, &store.fetcher.seed, slot, attempt);
+                    let peers = selections.entry((slot, attempt)).or_insert_with(select);
+                    (peers.clone(), attempt % 2 == 1)
+                }
+            };
+            let is_congested =
+                matches!(item, Item::Batch(_)) && timing::are_replies_congested(reply_delay_ms);
+            // No quorum waits for this validator once the slot is certified.
+            if is_congested || store.blocks.get_certificate(slot).is_some() {
+                peers.truncate(1);
+            }
+            let source = select_source(context, &store.pool, slot, item, fetch);
+            let round_trip_ms = (peers.iter().chain(&source))
+                .map(|peer| context.peers.get_round_trip_ms(*peer))
+                .max();
+            peers.extend(source.filter(|source| is_source_asked && !peers.contains(source)));
+            fetch.due_ms =
+                now_ms + timing.get_retry_delay_ms(round_trip_ms.unwrap_or(0), fetch.attempt);
+            if let Item::Batch(digest) = item {
+                fetch.due_ms += timing::get_congestion_wait_ms(reply_delay_ms);
+                for peer in &peers {
+                    reply_delays.record_request(*peer, digest, now_ms);
+                }
+            }
+            fetch.attempt = fetch.attempt.wrapping_add(1);
+            peers
+                .into_iter()
+                .for_each(|peer| requests.entry((peer, slot)).or_default().push(item));
+            outbox.count_event(match item {
+                Item::Certificate => Event::CertificateRequested,
+                Item::Manifest(_) => Event::ManifestRequested,
+                Item::Batch(_) => Event::BatchRequested,
+            });
+        }
+        for ((peer, slot), items) in requests {
+            for items in items.chunks(MAX_BLOCK_BATCHES) {
+                outbox.send_message(
+                    vec![peer],
+                    Message::Request {
+                        slot,
+                        items: items.to_vec(),
+                    },
+                );
+            }
+        }
+        store.fetcher.next_due_ms = fetches
+            .values()
+            .map(|fetch| fetch.due_ms)
+            .min()
+            .unwrap_or(u64::MAX);
+        store.fetcher.fetches = fetches;
+    }
+    if store.fetcher.next_due_ms < u64::MAX {
+        outbox
+            .timers
+            .set_timer(Timer::Fetch, store.fetcher.next_due_ms);
+    }
+}

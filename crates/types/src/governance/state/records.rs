@@ -1,0 +1,90 @@
+//! The admission of changes and records, and the execution of a block's records (G2).
+
+use super::Governance;
+use super::executor::Executor;
+use crate::governance::{Change, GovernanceRecord};
+use crate::identity_state::IdLimitChange;
+use crate::memoization::memoize_result;
+use crate::{Batch, Block, ChainLink, Result, Slot};
+
+impl Governance {
+    /// See [`crate::ChainState::check_change`].
+    pub(crate) fn check_change(&self, slot: Slot, start_ms: u64, change: &Change) -> Result<()> {
+        self.create_executor(slot, start_ms)
+            .execute_change(change)?;
+        self.check_admission(change)
+    }
+
+    /// See [`crate::ChainState::check_record`].
+    pub(crate) fn check_record(
+        &self,
+        slot: Slot,
+        start_ms: u64,
+        record: &GovernanceRecord,
+    ) -> Result<()> {
+        self.create_executor(slot, start_ms)
+            .execute_record(record.clone())?;
+        match record {
+            GovernanceRecord::Change { change, .. } => self.check_admission(change),
+            _ => Ok(()),
+        }
+    }
+
+    fn create_executor(&self, slot: Slot, start_ms: u64) -> Executor<'_> {
+        let version = self.get_configuration(slot).get_protocol_version();
+        Executor::new(self, slot, start_ms, version)
+    }
+
+    /// Refuses the changes that are wrong, although execution accepts them in some protocol version.
+    fn check_admission(&self, change: &Change) -> Result<()> {
+        if let Some(validator_change) = self.get_validator_change() {
+            change.check_member_keys(validator_change.get_participants())?;
+        }
+        self.state.check_cancellation(change)
+    }
+
+    /// Executes the records of `block`, which follows `parent`, and returns their changes of the identity state.
+    pub(crate) fn execute_block(
+        &mut self,
+        parent: &ChainLink,
+        block: &Block,
+    ) -> Vec<IdLimitChange> {
+        let slot = parent.slot.next();
+        // A configuration is removed in its last slot, so this comes first.
+        let version = self.get_configuration(slot).get_protocol_version();
+        if self
+            .state
+            .scheduled
+            .first()
+            .is_some_and(|scheduled| self.is_anchored(scheduled, slot))
+        {
+            self.remove_oldest_configuration();
+        }
+        let mut records = block
+            .get_batches()
+            .iter()
+            .filter_map(Batch::get_record)
+            .peekable();
+        if records.peek().is_none() {
+            return Vec::new();
+        }
+        let execute_records = || {
+            let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, version);
+            for record in records.flat_map(GovernanceRecord::decode) {
+                // G2: a record that fails is skipped.
+                let _ = executor.execute_record(record);
+            }
+            (
+                std::mem::take(&mut executor.limit_changes),
+                executor.finish_slot(),
+            )
+        };
+        let input = (self.clone(), slot, version);
+        let (limit_changes, governance) =
+            memoize_result(block.get_block_hash(), &input, execute_records);
+        if let Some(governance) = governance {
+            *self = governance;
+        }
+        limit_changes
+    }
+}
