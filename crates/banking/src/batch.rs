@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::{Client, Finality, PaymentResult, PaymentStatus};
+use delmora_client::{Client, Finality, Lookup, PaymentResult, PaymentStatus};
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{
     Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, Transfer, TransferKey,
@@ -267,6 +267,38 @@ impl<'a> Batch<'a> {
         )))
     }
 
+    /// Release 0.1 paid files without a name. Fails if it paid a row of `debtor` since `horizon_ms`.
+    async fn refuse_unnamed_payments(&self, debtor: MemberId, horizon_ms: u64) -> Result<()> {
+        let rows = Vec::from_iter(
+            self.rows
+                .iter()
+                .filter(|row| row.get_key().debtor_member == debtor),
+        );
+        let keys = Vec::from_iter(rows.iter().map(|row| {
+            let id = iter_content_ids(&row.unsigned.as_ref().to_body(), "").next();
+            TransferKey {
+                debtor_member: debtor,
+                id: id.expect("the ids have no end"),
+            }
+        }));
+        let check_lookup = |index: usize, lookup| match lookup {
+            Lookup::Finalized { finality, .. }
+                if finality.receipt.header.timestamp_ms >= horizon_ms =>
+            {
+                bail!(InvalidInput(format!(
+                    "line {} equals a row that slot {} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', and give new payments ids",
+                    rows[index].line, finality.slot
+                )))
+            }
+            Lookup::Indeterminate { reason } => bail!(OutcomeOpen(format!(
+                "nothing was sent, because no validator can tell whether line {} was paid without a --batch-id: {reason}",
+                rows[index].line
+            ))),
+            _ => Ok(()),
+        };
+        self.client.visit_lookups(&keys, check_lookup).await
+    }
+
     /// Describes a payment under this name that the file lacks, from the horizon of its first date
     /// until `switch_slot`. It reveals a file in which every paid row is edited.
     async fn find_omitted_payment(
@@ -291,6 +323,7 @@ impl<'a> Batch<'a> {
         if first_slot >= switch_slot {
             return Ok(None);
         }
+        self.refuse_unnamed_payments(debtor, horizon_ms).await?;
         let range = Range {
             from_slot: Some(first_slot),
             to_slot: Some(switch_slot.saturating_sub(1)),

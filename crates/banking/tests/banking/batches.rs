@@ -306,6 +306,29 @@ async fn a_name_that_version_3_paid_is_reported_whole_and_refused_in_part() {
 }
 
 #[tokio::test]
+async fn a_file_that_was_paid_without_a_name_is_refused_under_one() {
+    let fixture = Fixture::connect_mock(
+        MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(100)).await,
+    );
+    let (text, mut output) = (format_batch(&[1, 2]), Vec::new());
+    let options = InputOptions {
+        batch_id: Some(String::new()),
+        date_ms: Some(fixture.get_date_ms(80)),
+        ..get_default_options()
+    };
+    let file = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options);
+    write_rows(&file.unwrap().rows, &mut output).unwrap();
+    fixture.pay_text(str::from_utf8(&output).unwrap(), 80).await;
+    fixture.mock.set_lag_ms(0).await;
+    switch_to_version_4(&fixture).await;
+    assert_refused(
+        fixture.renew_text(&text, 0, 80).await,
+        "paid without a --batch-id",
+    );
+    assert_eq!(fixture.list_paid_amounts().await, [1, 2]);
+}
+
+#[tokio::test]
 async fn a_new_name_is_paid_after_the_switch_without_an_explicit_migration() {
     let fixture = start_version_3(&[1], 5).await;
     switch_to_version_4(&fixture).await;
