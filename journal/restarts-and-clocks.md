@@ -41,3 +41,13 @@ The simulator builds old chains with a switch that exists only under the `mutati
 
 The first model kept each process's set of signing peers, and did not finish in 150 s. One set since the last disk fault allows more, and with one fault in the larger configuration takes 18 s on three cores; all 16 searches take 99 s on a loaded machine.
 Its first counterexample was real: beside a Byzantine validator, an overriding validator is the `f + 1`-th signer that releases an unmarked snapshot. The runbook now has operators mark every snapshot before an override.
+
+## A validator without state is no witness
+
+A model tester rolled back three of four disks, and emptied or visibly rolled back the fourth. All four answered, so the three signed at once and paid an id twice.
+That is beyond `f`, but the evidence existed: the fourth knew of its loss. The model had missed it, because its witness always keeps its disk.
+
+A validator that has lost state now answers with the finalized slot 0, and such an answer counts as silence for the rule of all validators.
+A new field would not decode at release 0.4.0, and withholding the watermark would discard evidence and look like a peer that never received one.
+The cost is that a common reboot with one lost disk needs `resume`, as one with a silent validator does. The model still has an intact witness, so only the simulator checks this:
+`snapshots_of_a_quorum_halt_beside_a_validator_that_lost_its_state`.

@@ -299,8 +299,8 @@ impl<'a> Batch<'a> {
         self.client.visit_lookups(&keys, check_lookup).await
     }
 
-    /// Describes a payment under this name that the file lacks, from the horizon of its first date
-    /// until `switch_slot`. It reveals a file in which every paid row is edited.
+    /// Describes a payment under this name that the file lacks, since the horizon of its first date,
+    /// if that precedes `switch_slot`. It reveals a file in which every paid row is edited.
     async fn find_omitted_payment(
         &self,
         debtor: MemberId,
@@ -326,7 +326,7 @@ impl<'a> Batch<'a> {
         self.refuse_unnamed_payments(debtor, horizon_ms).await?;
         let range = Range {
             from_slot: Some(first_slot),
-            to_slot: Some(switch_slot.saturating_sub(1)),
+            to_slot: Some(finalized_slot),
             ..Range::default()
         };
         let ids: HashSet<_> = self.rows.iter().map(|row| row.get_key().id).collect();

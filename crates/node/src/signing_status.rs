@@ -53,7 +53,7 @@ fn describe_reason(reason: &ResumeReason) -> String {
         ResumeReason::SilentValidators(validators) => {
             let indexes = Vec::from_iter(validators.iter().map(ToString::to_string));
             format!(
-                "too few peers sign, and only the silent validators ({}) could show that the disks were rolled back",
+                "too few peers sign, and only the silent validators ({}) could show that the disks were rolled back; one that has lost its state counts as silent",
                 indexes.join(", ")
             )
         }

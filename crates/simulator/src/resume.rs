@@ -43,7 +43,7 @@ impl Simulation {
         self.run_for(100)
     }
 
-    /// Returns whether a set of `validator` has a silent member, and at most `f` honest hosts that
+    /// Returns whether a set of `validator` has a member that is silent or has lost its disk, and at most `f` honest hosts that
     /// have stayed up. Every other restart must recover unaided.
     fn is_resume_permitted(&self, validator: ValidatorIndex) -> bool {
         let Some(process) = self.get_process(validator) else {
@@ -60,7 +60,9 @@ impl Simulation {
             let running_hosts = (members.iter())
                 .filter(|member| responsive.contains(*member))
                 .filter(|member| self.nodes[member.to_usize()].runtime_record.is_some());
-            !(members - responsive).is_empty()
+            let has_lost_member =
+                (members.iter()).any(|member| self.nodes[member.to_usize()].is_recovering);
+            (has_lost_member || !(members - responsive).is_empty())
                 && running_hosts.count() <= committee.get_max_faults()
         })
     }

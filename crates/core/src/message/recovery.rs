@@ -52,7 +52,7 @@ pub struct RejoinAnswer {
     pub nonce: [u8; 32],
     /// The requester's highest watermark that the sender has seen.
     pub watermark: Option<Watermark>,
-    /// It includes the slots that the sender is still executing again after a restart.
+    /// It includes the slots that the sender is still executing again after a restart. It is 0 after a loss of state.
     pub finalized: Slot,
     pub highest_certificate: Option<CommitCertificate>,
     /// The sender finished its own rejoin and finalized through its own floor.

@@ -53,7 +53,9 @@ impl Handshake {
             if !status.has_certificate(response.finalized) {
                 response.finalized = status.finalized;
             }
-            if response.is_active || !status.is_active() {
+            // An intact peer may have answered before its first slot.
+            let may_have_state = response.finalized == Slot(0) && status.finalized > Slot(0);
+            if response.is_active || !(status.is_active() || may_have_state) {
                 return;
             }
         }
@@ -141,15 +143,20 @@ impl Handshake {
     }
 
     /// R6.1: lists the silent validators of each set in which at most `f` peers sign. A rolled-back
-    /// quorum confirms its own stale chain, and only they could prove the rollback.
+    /// quorum confirms its own stale chain, and only they could prove the rollback. One without
+    /// state counts as silent.
     pub fn list_required_validators(&self, context: &Context) -> Vec<ValidatorIndex> {
+        let min_slot = context.chain.get_finalized().min(Slot(1));
+        let has_state = |peer| {
+            (self.responses.get(&peer)).is_some_and(|response| response.finalized >= min_slot)
+        };
         let mut required: Vec<_> = iter_live_committees(context)
             .filter(|committee| {
                 self.count_responses(committee, |response| response.is_active)
                     <= committee.get_max_faults()
             })
             .flat_map(|committee| committee.iter_validators())
-            .filter(|peer| *peer != context.own_index && !self.responses.contains_key(peer))
+            .filter(|peer| *peer != context.own_index && !has_state(*peer))
             .collect();
         required.sort_unstable();
         required.dedup();

@@ -55,17 +55,22 @@ impl PeerWatermarks {
     }
 
     /// Answers the request of `peer`. The WAL certified every slot through `restored_through`.
+    /// A validator that has lost state reports slot 0, because its answer cannot exclude a rollback.
     pub fn build_answer(
         &self,
         context: &Context,
         peer: ValidatorIndex,
         nonce: [u8; 32],
         restored_through: Slot,
+        has_lost_state: bool,
     ) -> Message {
         Message::RejoinAnswer(Box::new(RejoinAnswer {
             nonce,
             watermark: self.watermarks.get(&peer).copied(),
-            finalized: context.chain.get_finalized().max(restored_through),
+            finalized: match has_lost_state {
+                true => Slot(0),
+                false => context.chain.get_finalized().max(restored_through),
+            },
             highest_certificate: self.highest_certificate.clone(),
             is_active: context.can_sign(),
         }))

@@ -71,6 +71,25 @@ fn a_quorum_of_rolled_back_volumes_halts() -> Verdict {
     restore_volumes_of_current_quorum(Scenario::new(1, 4))
 }
 
+/// The only validator that saw later votes has forgotten them, and knows that.
+#[test]
+fn snapshots_of_a_quorum_halt_beside_a_validator_that_lost_its_state() -> Verdict {
+    for loss in [DiskLoss::Wipe, DiskLoss::VolumeRollback] {
+        let (mut simulation, quorum) = (
+            start_network(Scenario::new(1, 4), 2_000)?,
+            ValidatorSet::from(0..3),
+        );
+        (simulation.get_all().iter()).for_each(|validator| simulation.create_backup(validator));
+        simulation.run_for(30_000)?;
+        let partition = simulation.start_fault(Fault::Partition(quorum, LinkEffect::Disconnect))?;
+        simulation.lose_disk(ValidatorIndex(3), loss)?;
+        lose_disks(&mut simulation, quorum, DiskLoss::Rollback)?;
+        simulation.end_fault(partition)?;
+        require_no_signature(&mut simulation, quorum, 30_000)?;
+    }
+    Ok(())
+}
+
 /// Requires that `validators` sign nothing and answer no client for `duration_ms`.
 fn require_no_signature(
     simulation: &mut Simulation,
