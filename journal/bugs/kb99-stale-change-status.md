@@ -48,3 +48,4 @@ On real processes, with a validator of another network as the liar, `propose` fa
 ## Protocol version 4
 
 **Fixed (T2).** A change number needs `f + 1` equal statuses or the proof of a schedule. That all current or all listed validators state it no longer suffices, so with fewer than `f + 1` of them, `propose` needs an operator's certificate and a running chain.
+Tests: `the_only_listed_validator_cannot_state_the_change_number_without_a_proof` for all listed validators, and `one_of_two_validators_cannot_lower_the_change_number` for all current ones. Each fails with its earlier rule restored.

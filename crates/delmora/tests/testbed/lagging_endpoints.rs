@@ -197,6 +197,20 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
 }
 
 #[test]
+fn the_only_listed_validator_cannot_state_the_change_number_without_a_proof() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    let overrides = [("next_change_number", 9), ("finalized_slot", u64::MAX)];
+    let liar = start_stale_endpoint(&runtime, healthy, &overrides);
+    let propose = "configuration propose --suspend-member 0 --config member.toml";
+    write_client_config(path, "member", &[(3, &liar)]);
+    assert_fails_with(path, propose, "change number is not confirmed");
+    write_client_config(path, "member", &[(0, healthy)]);
+    assert_prints(path, propose, "wrote change-1.json");
+}
+
+#[test]
 fn one_of_two_validators_cannot_block_a_proposal() {
     let (network, _validators, directory) = start_network();
     let (path, runtime) = (directory.path(), Runtime::new().unwrap());
