@@ -106,3 +106,14 @@ These pass unchanged but check too little, so an extended copy of each was run o
 | KB39 | `operators/undo_removal_halts.py` | It ends in slot 235, and the new set starts in slot 281 | The same | Passes, and all six validators are ready |
 | KB77 | `operators/no_state_sync_in_halt.py` | It checks only that the laggard skips to a state. The chain is still halted after its 60 s | Require 100 new slots | Passes after 406 s, at the script's limit of 100 kB/s |
 | KB93 | `clients/forged_summary_slows_client.py` | It does not check that a client requests the forged stream | Print each proxy's requests | Passes: both clients request it, and read the blocks from the honest validator |
+
+## Protocol version 4
+
+On commit `331cc6ac`, 93 of 116 scripts pass unchanged, those of KB401 to KB403 among them. Two report their bug:
+
+- `two_dates_in_a_halt_pay_once.py` uses one reference for two dates, which is now one payment (KB10's limit).
+- `lookup_other_use.py` requires that no answer names the slot of a second use of the id. Version 4 refuses that use with the first one's slot, so the right answer counts as the bug.
+
+The other 21 fail in their set-up. Twelve write a revocation list without a CRL number, which strict revocation refuses. In a copy that adds the number, ten pass.
+`revoked_parent_authority.py` also lacks a list for each issuer, and `kb22_invalid_revocation_file.py` reports that an invalid file keeps the old lists and warns, which is now the rule. The other nine need `--reuse-ids`, a second use of an id,
+a UUIDv7 outside its range, modules of the pure Python client, or an HTTP/1 proxy before it; they were not ported.
