@@ -53,8 +53,4 @@ Of the remaining peak, up to 163,000 messages are batches that the region fetche
 - Combinations of mocks did far worse than each alone: see [combined-attacks.md](combined-attacks.md).
 - An attacker that behaves in view 0 and fails only as a backup of another attacker defeats the choice of tried backups, once in 2,400 slots for each of its validators.
 - A leader that includes over a third of the usual bytes and batches is no suspect. Nor is anyone judged by size below eight batches a block.
-- **Open: the order of leaders decides whether `partial-leader,abstainer` meets its target.** Leaders are drawn from `network_id`, and every seed of a benchmark shares one genesis, so all earlier runs had one order.
-  A genesis of version 4 gave another, and the test's p99 rose from 1,460 to 1,516 ms, over its limit of 1,500. The first guess was version 4's larger certificate of execution votes; without it the p99 was 1,520.
-  With 28 genesis files for each version (22 validators, `--placement spread`, 14 s, seed 1), the p99 of seconds 10 to 14 was 622 to 3,753 ms. It missed the target in 2 runs of version 3 and 7 of version 4, which draw leaders by the same code.
-  The worst of eight seeds with the default genesis had a p99 of 6,039 ms, and a stall of 6.2 s with three slots in coin views. No transfer took over 10 s in that run.
-  The test keeps its order by `--protocol-version 3`, and the run of version 4 is an expected failure.
+- The figures above have one order of leaders, which `--genesis-seed` now varies. Others showed the cost of a slot whose leaders are all attackers: see [KB410](bugs/kb410-slot-whose-leaders-all-attack.md).

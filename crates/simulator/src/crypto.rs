@@ -189,6 +189,7 @@ impl Keyring {
                 scenario.region_count,
                 scenario.get_member_count(),
                 scenario.protocol_version,
+                scenario.genesis_seed,
                 &scenario.parameters
             )
         );
@@ -201,7 +202,7 @@ impl Keyring {
             (None, _) => deal_keys(scenario.seed, scenario),
             (_, Some(dealt)) => dealt,
             _ => {
-                let dealt = deal_keys(0, scenario);
+                let dealt = deal_keys(scenario.genesis_seed, scenario);
                 GENESIS_CACHE.write().insert(shape, dealt.clone());
                 dealt
             }

@@ -122,6 +122,8 @@ pub struct Scenario {
     pub parameters: Parameters,
     /// That of the genesis, unless `parameters` have no deduplication window, which means version 1.
     pub protocol_version: u32,
+    /// The seed of the genesis keys, and thus of the order of leaders. With real cryptography `seed` replaces it.
+    pub genesis_seed: u64,
     /// One per validator.
     pub configs: Vec<Config>,
     /// At most `f` distinct validators. A validator may have several misbehaviors.
@@ -252,6 +254,7 @@ impl Scenario {
             attacks_window: false,
             attacks_identity: false,
             protocol_version: 4,
+            genesis_seed: 0,
         }
     }
 

@@ -37,6 +37,9 @@ impl Instance {
         }
         let Some(winner) = winner else { return };
         (self.current.candidates).retain(|proposer, _| *proposer == winner);
+        if self.is_winner_skipped(context, winner) {
+            self.time_out_by_coin(context, outbox, winner);
+        }
         self.prepare_candidates(context, store, outbox);
         self.commit_prepared(context, store, outbox, winner);
         if self.current.has_deadline_passed
@@ -44,6 +47,14 @@ impl Instance {
         {
             self.time_out_by_coin(context, outbox, winner);
         }
+    }
+
+    /// L6: returns whether `winner` is a suspect and another sampled view follows, which costs less
+    /// than this view's deadline. A full view does not.
+    fn is_winner_skipped(&self, context: &Context, winner: ValidatorIndex) -> bool {
+        context.suspects.is_reliable()
+            && context.suspects.contains(winner)
+            && (context.get_committee(self.slot)).is_sampled_view(self.view.next())
     }
 
     fn has_proposed(&self, proposer: ValidatorIndex) -> bool {

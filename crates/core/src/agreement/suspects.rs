@@ -47,11 +47,19 @@ pub(crate) struct Suspects {
     max_timestamp_ms: Option<u64>,
     /// The last slot whose views the latest halt may have timed out.
     halted_through: Slot,
+    /// The list becomes unreliable after this many more blocks, unless a leader view decides one without congestion.
+    reliable_block_count: u64,
 }
 
 impl Suspects {
     pub fn contains(&self, leader: ValidatorIndex) -> bool {
         self.leaders.contains(&leader)
+    }
+
+    /// Returns whether the list distinguishes faulty leaders from others. While no leader view
+    /// succeeds, as under asynchrony, the suspects are an arbitrary `f` validators.
+    pub fn is_reliable(&self) -> bool {
+        self.reliable_block_count > 0
     }
 
     /// Keeps the recorded blocks from counting as undersized.
@@ -69,6 +77,7 @@ impl Suspects {
         let CertifiedBlock { block, certificate } = certified;
         let header = block.get_header();
         let failed = &leaders[..leaders.len().min(certificate.view.0 as usize)];
+        self.record_deciding_view(failed.len() < leaders.len());
         self.record_failed_views(header.slot, header.timestamp_ms, failed);
         let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
@@ -77,6 +86,13 @@ impl Suspects {
         };
         self.record_size(header.slot, size);
         self.select_suspects(header.slot, max_faults);
+    }
+
+    fn record_deciding_view(&mut self, is_leader_view: bool) {
+        self.reliable_block_count = match is_leader_view {
+            true => MAX_ACTIVE_SLOTS,
+            false => self.reliable_block_count.saturating_sub(1),
+        };
     }
 
     fn record_size(&mut self, slot: Slot, size: BlockSize) {
@@ -216,6 +232,17 @@ mod tests {
         }
         assert!(suspects.failures.contains_key(&ValidatorIndex(0)));
         assert_eq!(fail_views(suspects, 11, 0, &[]), [1, 2]);
+    }
+
+    #[test]
+    fn the_list_is_reliable_while_a_leader_view_decided_one_of_the_last_eight_blocks() {
+        let mut suspects = Suspects::default();
+        assert!(!suspects.is_reliable());
+        suspects.record_deciding_view(true);
+        (0..7).for_each(|_| suspects.record_deciding_view(false));
+        assert!(suspects.is_reliable());
+        suspects.record_deciding_view(false);
+        assert!(!suspects.is_reliable());
     }
 
     #[test]

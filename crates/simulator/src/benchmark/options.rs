@@ -66,6 +66,9 @@ pub struct BenchmarkOptions {
     pub benchmark: Benchmark,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Selects the genesis, and thus the order of leaders, which `--seed` does not change.
+    #[arg(long, default_value_t = 0)]
+    pub genesis_seed: u64,
     /// That of the genesis. It changes `network_id`, from which the leaders are drawn.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(3..=4))]
     pub protocol_version: u32,
@@ -172,6 +175,7 @@ impl BenchmarkOptions {
     pub(super) fn create_scenario(&self) -> (Scenario, Schedule) {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
         scenario.protocol_version = self.protocol_version;
+        scenario.genesis_seed = self.genesis_seed;
         scenario.parameters.max_block_bytes = self.max_block_bytes;
         if self.benchmark == Benchmark::Reconfiguration {
             let unused_count = ValidatorSet::CAPACITY - scenario.validator_count;

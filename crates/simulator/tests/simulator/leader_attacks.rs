@@ -108,14 +108,27 @@ fn silent_leaders_that_time_out_all_others_cost_little_latency() {
 
 #[test]
 fn proposals_that_just_miss_a_quorum_cost_little_latency() {
-    check_attack("partial-leader,abstainer --protocol-version 3", 1_500);
+    check_attack("partial-leader,abstainer", 1_500);
 }
 
-/// An open bug of both protocol versions: the latency depends on the leaders that `network_id` yields.
+/// Genesis seeds 3, 5 and 19 each yield a slot with four attackers as its leaders after the first 10 s.
+#[test]
+fn a_slot_whose_leaders_are_all_suspects_costs_little_latency() {
+    for genesis_seed in [3, 5, 19] {
+        let attack = format!("partial-leader,abstainer --genesis-seed {genesis_seed}");
+        check_placed_attack(&attack, "spread", 1_500);
+    }
+}
+
+/// KB410: the leaders of slot 1 and its first two winners are attackers that are not suspects yet.
 #[test]
 #[should_panic = "Target: settled_p99_ms <= 1500"]
-fn proposals_that_just_miss_a_quorum_cost_little_latency_with_any_order_of_leaders() {
-    check_attack("partial-leader,abstainer", 1_500);
+fn a_slot_of_attackers_that_have_not_failed_before_delays_no_transfer_after_10_s() {
+    check_placed_attack(
+        "partial-leader,abstainer --genesis-seed 25",
+        "spread",
+        1_500,
+    );
 }
 
 #[test]
