@@ -197,6 +197,26 @@ async fn an_empty_name_is_refused() {
     );
 }
 
+#[tokio::test]
+async fn a_name_that_version_4_paid_without_a_marker_refuses_an_edit() {
+    let fixture = Fixture::start().await;
+    let (text, mut output) = (format_batch(&[1, 2]), Vec::new());
+    write_rows(&fixture.parse_rows(&text, 0, None), &mut output).unwrap();
+    let summary = fixture
+        .submit_text(str::from_utf8(&output).unwrap(), 0)
+        .await;
+    assert_counts(summary, &[(Finalized, 2)]);
+    assert_counts(
+        fixture.submit_text(&text, 0).await,
+        &[(AlreadyFinalized, 2)],
+    );
+    assert_refused(
+        fixture.submit_text(&format_batch(&[1, 3]), 0).await,
+        "line 2 is paid",
+    );
+    assert_eq!(fixture.list_paid_amounts().await, [1, 2]);
+}
+
 /// Starts a chain of protocol version 3 that paid `amounts` at `age`.
 async fn start_version_3(amounts: &[u64], age: u64) -> Fixture {
     let fixture = Fixture::connect_mock(
@@ -283,6 +303,29 @@ async fn a_name_that_version_3_paid_is_reported_whole_and_refused_in_part() {
         &[(Finalized, 3), (Cancelled, 1)],
     );
     assert_eq!(fixture.list_paid_amounts().await, [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_file_that_was_paid_without_a_name_is_refused_under_one() {
+    let fixture = Fixture::connect_mock(
+        MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(100)).await,
+    );
+    let (text, mut output) = (format_batch(&[1, 2]), Vec::new());
+    let options = InputOptions {
+        batch_id: Some(String::new()),
+        date_ms: Some(fixture.get_date_ms(80)),
+        ..get_default_options()
+    };
+    let file = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options);
+    write_rows(&file.unwrap().rows, &mut output).unwrap();
+    fixture.pay_text(str::from_utf8(&output).unwrap(), 80).await;
+    fixture.mock.set_lag_ms(0).await;
+    switch_to_version_4(&fixture).await;
+    assert_refused(
+        fixture.renew_text(&text, 0, 80).await,
+        "paid without a --batch-id",
+    );
+    assert_eq!(fixture.list_paid_amounts().await, [1, 2]);
 }
 
 #[tokio::test]
