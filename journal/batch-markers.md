@@ -49,6 +49,6 @@ We expected 0.4.0 to slow down with age. It did not here: its search of a few lo
 
 A model tester paid a batch after the switch with release 0.4.0, and another through its `--dry-run` output. An edit of either was then paid again, since only uses before the switch counted as evidence.
 Now any used row of the debtor does, also on a genesis of version 4, at one more lookup for each row of a new name. A run that raced with the marker's owner looks for the marker again before it refuses.
-A file with every row edited is found in the statement only while its horizon precedes the switch, when machines with release 0.4.0 are likeliest. Reading it afterwards would cost every later batch three windows of the statement.
+A file with every row edited is found in the statement only while its horizon precedes the switch, when machines with release 0.4.0 are likeliest. The same holds for an edit of rows that extended a marked file without a marker, which a second tester found. Reading it afterwards would cost every later batch three windows of the statement.
 
 The tester also had a file of release 0.1, which needed no name, paid again under one: release 0.4.0's check had been deleted with the searches. It is back as one lookup for each row, and only for a file whose horizon precedes the switch.

@@ -129,15 +129,17 @@ impl<'a> Batch<'a> {
                     // Another run may have taken this marker and paid rows during the check.
                     (look_up_marker().await?).ok_or_else(|| self.describe_refusal(*row_count))?
                 }
-                (None, Some(_)) => self.submit_marker(key, secret_key).await?,
-                (None, None) => match self.check_unmarked_rows(debtor_member).await.transpose() {
-                    None => self.submit_marker(key, secret_key).await?,
-                    // The used rows may likewise be those of a run that has just taken the marker.
-                    Some(result) => match look_up_marker().await? {
-                        Some(found) => found,
-                        None => return result,
-                    },
-                },
+                (None, _) => {
+                    let check = self.check_unmarked_rows(debtor_member, previous.is_some());
+                    match check.await.transpose() {
+                        None => self.submit_marker(key, secret_key).await?,
+                        // The used rows may likewise be those of a run that has just taken the marker.
+                        Some(result) => match look_up_marker().await? {
+                            Some(found) => found,
+                            None => return result,
+                        },
+                    }
+                }
             };
             match stored.as_ref().get_marker() {
                 Some(marker) if marker == self.marker => break,
@@ -237,11 +239,19 @@ impl<'a> Batch<'a> {
             .all(|row_use| matches!(row_use, RowUse::Used(_))))
     }
 
-    /// Checks a name without a marker against the payments that had none: those before protocol version 4,
-    /// of release 0.4.0, and of `--dry-run` output. Returns `None` if the name is free.
-    async fn check_unmarked_rows(&self, debtor: MemberId) -> Result<Option<Permission>> {
+    /// Checks a file without a marker against the payments that had none: those before protocol version 4,
+    /// of release 0.4.0, and of `--dry-run` output. Returns `None` if it may take one.
+    async fn check_unmarked_rows(
+        &self,
+        debtor: MemberId,
+        is_extension: bool,
+    ) -> Result<Option<Permission>> {
         let switch_slot = self.network.verifier.get_switch_slot().unwrap_or(Slot(1));
-        let uses = self.look_up_uses().await?;
+        // The earlier rows of an extension have their marker, so only the statement is evidence.
+        let uses = match is_extension {
+            true => &[],
+            false => self.look_up_uses().await?,
+        };
         // In version 4, the rows of another debtor have their own marker.
         let is_earlier_use = |(row, row_use): (&Row, &RowUse)| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot || row.get_key().debtor_member == debtor);
         let paid_index = self.rows.iter().zip(uses).position(is_earlier_use);

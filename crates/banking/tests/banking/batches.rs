@@ -329,6 +329,26 @@ async fn a_file_that_was_paid_without_a_name_is_refused_under_one() {
 }
 
 #[tokio::test]
+async fn an_extension_that_was_paid_without_a_marker_refuses_its_edit() {
+    let fixture = Fixture::connect_mock(
+        MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(1)).await,
+    );
+    fixture.mock.set_lag_ms(0).await;
+    switch_to_version_4(&fixture).await;
+    assert_counts(
+        fixture.submit_text(&format_batch(&[1]), 0).await,
+        &[(Finalized, 1)],
+    );
+    fixture.pay_text(&format_batch(&[1, 2]), 0).await;
+    assert_refused(
+        fixture.submit_text(&format_batch(&[1, 3]), 0).await,
+        "which this file lacks",
+    );
+    let summary = fixture.submit_text(&format_batch(&[1, 2, 3]), 0).await;
+    assert_counts(summary, &[(Finalized, 1), (AlreadyFinalized, 2)]);
+}
+
+#[tokio::test]
 async fn a_new_name_is_paid_after_the_switch_without_an_explicit_migration() {
     let fixture = start_version_3(&[1], 5).await;
     switch_to_version_4(&fixture).await;
