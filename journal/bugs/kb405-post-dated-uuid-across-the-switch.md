@@ -8,6 +8,7 @@ Found by a model in the design of version 4. Open.
 |---|---|
 | Refuse every dated id until the member has migrated | Every member would stall at the switch |
 | Refuse them from one window after the switch | It leaves ids whose time is in that window, and stalls a member that never needed a migration |
+| Answer `unmigrated` at admission if the id's time is not after the member's latest post-dated id, which each index records (`FutureIds`) | Not built, and the most promising. That record also holds ids that were seconds ahead, so a member with a fast clock would stall at the switch, unless it is rebuilt for leads over a window. A validator that has synced a state lacks it, and a Byzantine origin skips it |
 | Read version 3's history during execution | The outcome would depend on history that a validator may lack |
 
 The migration imports such ids, so the exposure ends with it.
