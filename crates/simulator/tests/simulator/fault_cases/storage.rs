@@ -1,7 +1,7 @@
 //! Disks lose power, data or space.
 
 use delmora_core::Event;
-use delmora_simulator::{Crash, DiskFault, DiskLoss, Fault, Simulation, Store, Verdict};
+use delmora_simulator::{Crash, DiskFault, DiskLoss, Fault, Scenario, Simulation, Store, Verdict};
 use delmora_types::{Slot, ValidatorIndex};
 use strum::VariantArray;
 
@@ -65,6 +65,21 @@ fn block_survives_a_power_loss_of_all_validators_just_after_it_is_published() ->
         simulation.require_full_recovery()?;
     }
     Ok(())
+}
+
+/// KB411: while one of four validators is below its floor, the early timeouts of another end every leader view.
+#[test]
+#[should_panic = "of 80 slots are finalized"]
+fn a_validator_below_its_floor_does_not_make_the_others_wait_for_their_deadlines() {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.configs[1].max_leader_timeout_ms = 0;
+    let mut simulation = start_network(scenario, 3_000).unwrap();
+    simulation.lose_disk(FAULTY, DiskLoss::Wipe).unwrap();
+    simulation.run_for(5_000).unwrap();
+    let slot_count = simulation.count_slots(20_000).unwrap();
+    assert!(simulation.get_report(FAULTY).unwrap().signing_floor > simulation.get_tip());
+    assert!(slot_count >= 76, "{slot_count} of 80 slots are finalized");
+    simulation.require_full_recovery().unwrap();
 }
 
 /// Requires that the faulty validator sets a floor above all that it signed, signs nothing until the chain
