@@ -46,3 +46,8 @@ A slot's latency ran from its start, which a halt moves. It is now the longer of
 
 The rate is counted in hourly buckets of block time, for a day, in memory. Deriving it from the chain's counts would not work in version 3, where operators need it before the switch.
 The metrics list ten members, and the remaining time only after an hour, since one file after a restart would look like a lasting rate.
+
+## An absence beside a later use
+
+Validators first refused every absence beside any use of its id. A model's check under faults found the cost: a renewal that took effect while its expired attempt was being attested failed the whole assertion,
+so that request and the others of its batch waited 5 s and got `overloaded`, in 6 of 6 runs. The claim of an attempt stays true after a later use, so it is attested again, as in version 3. That of a whole id is not.

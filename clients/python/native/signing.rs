@@ -119,9 +119,11 @@ pub fn make_dated_id<'py>(
     date_ms: u64,
     reference: &str,
 ) -> PyResult<Bound<'py, PyAny>> {
-    if reference != reference.trim() || parse_reference(reference, false).is_err() {
+    let is_canonical = Vec::from_iter(reference.split_whitespace()).join(" ") == reference
+        && parse_reference(reference, false).is_ok();
+    if !is_canonical {
         return Err(build_value_error(format_args!(
-            "invalid reference {reference:?}: use printable ASCII without \"?\", surrounding spaces or a number's leading zeros, because another spelling would be paid again"
+            "invalid reference {reference:?}: use printable ASCII without \"?\", surrounding or repeated spaces, or a number's leading zeros, because another spelling would be paid again"
         )));
     }
     build_uuid(py, delmora_client::make_dated_id(date_ms, reference))

@@ -125,6 +125,6 @@ def test_a_dated_id_depends_on_its_date_and_reference():
     assert dated_id not in (make_dated_id(day, "FEE"), make_dated_id(day + timedelta(1), "RENT"))
     with pytest.raises(ValueError, match="UTC offset"):
         make_dated_id(day.replace(tzinfo=None), "RENT")
-    for reference in ["", "RENT ", "\ufeffRENT", "0777", "Müller"]:
+    for reference in ["", "RENT ", "A  B", "A\tB", "\ufeffRENT", "0777", "Müller"]:
         with pytest.raises(ValueError, match="another spelling"):
             make_dated_id(day, reference)

@@ -112,6 +112,11 @@ impl<'a> AbsenceRules<'a> {
         entry.retain_until_ms >= self.next_start_ms
     }
 
+    /// Returns whether `entry` names a slot of protocol version 4, which uses an id only once.
+    pub fn is_in_version_4(&self, entry: &IndexEntry) -> bool {
+        entry.slot >= self.identity.first_slot
+    }
+
     fn has_passed(&self, time_ms: u64) -> bool {
         time_ms < self.next_start_ms || WindowMutation::AttestBeforeDeadline.is_enabled()
     }

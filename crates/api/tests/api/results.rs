@@ -239,7 +239,8 @@ async fn finality_is_measured_from_the_first_admission() {
         expires_at_ms: get_unix_time_ms() + 2 * GENESIS_TIME_MS,
         ..build_body(0, 1)
     })];
-    for _ in 0..4 {
+    // The first wait begins before the admission, so only the other four count in full.
+    for _ in 0..5 {
         fixture.start_submit(&transfers, 100).await.unwrap();
     }
     let slot = fixture

@@ -34,30 +34,42 @@ impl LedgerReader {
         !self.can_answer_from_live_tables(&Vec::from_iter(queries))
     }
 
-    /// In version 4 a use of the id decides every attempt, so no absence is attested beside one.
+    /// In version 4 a use of the id refutes every claim, unless it follows the claimed attempt: a
+    /// renewal can take effect while the absence is being attested.
     fn check_unused_ids(&self, rules: AbsenceRules<'_>, claims: &[AbsenceClaim]) -> Result<bool> {
         let checks = claims.iter().map(|claim| rules.plan_check(claim));
         let Some(checks) = checks.collect::<Option<Vec<_>>>() else {
             return Ok(false);
         };
+        let is_later_use = |index: usize, entry: IndexEntry| -> Result<bool> {
+            Ok(claims[index].expires_at_ms != AbsenceClaim::WHOLE_ID
+                && rules.is_in_version_4(&entry)
+                && self.is_slot_local(entry.slot)
+                && Some(self.read_summary(entry.slot)?.header.timestamp_ms)
+                    > checks[index].query.deadline_ms)
+        };
         let keys = Vec::from_iter(claims.iter().map(|claim| claim.key));
-        if self
-            .look_up_transfers(&keys)?
-            .into_iter()
-            .flatten()
-            .any(|entry| rules.is_entry_live(&entry))
-        {
-            return Ok(false);
+        for (index, entry) in self.look_up_transfers(&keys)?.into_iter().enumerate() {
+            if let Some(entry) = entry.filter(|entry| rules.is_entry_live(entry))
+                && !is_later_use(index, entry)?
+            {
+                return Ok(false);
+            }
         }
-        let queries = Vec::from_iter(checks.iter().filter_map(|check| check.get_history_query()));
-        Ok(self
-            .look_up_history(&queries)?
-            .iter()
-            .all(|answer| match answer {
+        let (indexes, queries): (Vec<_>, Vec<_>) = (checks.iter().enumerate())
+            .filter_map(|(index, check)| Some((index, check.get_history_query()?)))
+            .unzip();
+        for (index, answer) in indexes.into_iter().zip(self.look_up_history(&queries)?) {
+            let is_absent = match answer {
                 HistoryAnswer::Absent => true,
                 HistoryAnswer::Indeterminate => WindowMutation::AttestWithoutHistory.is_enabled(),
-                HistoryAnswer::Applied(_) => false,
-            }))
+                HistoryAnswer::Applied(entry) => is_later_use(index, entry)?,
+            };
+            if !is_absent {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn check_absences(&self, claims: &[AbsenceClaim]) -> Result<bool> {

@@ -93,6 +93,21 @@ fn outcomes_of_a_slot_with_an_execution_are_not_confirmed() {
     assert!(!ledger.get_reader().check_assertion(&assertion).unwrap());
 }
 
+#[test]
+fn an_attempt_is_absent_if_its_permanent_id_was_used_only_after_its_deadline() {
+    let reader = Machine::new(MemoryFileSystem::new(1), false)
+        .fill_ledger(40)
+        .get_reader();
+    let block = &CHAIN.get_block(10).block;
+    let key = block.iter_transfers().next().unwrap().get_key();
+    let timestamp_ms = block.get_header().timestamp_ms;
+    for (expires_at_ms, expected) in [(timestamp_ms - 1, true), (timestamp_ms, false)] {
+        let assertion =
+            Assertion::Absences(vec![delmora_types::AbsenceClaim { key, expires_at_ms }]);
+        assert_eq!(reader.check_assertion(&assertion).unwrap(), expected);
+    }
+}
+
 /// Slot 20 applies the first id of slot 10 again. An append updates the index before the ledger.
 #[test]
 fn lookup_during_an_append_finds_the_earlier_use_of_an_id() {
