@@ -11,3 +11,5 @@ But `a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain` then fa
 That failure is not diagnosed. The change only moves timeouts, so it may expose another bug, in the restoration of blocks.
 
 **Test.** `a_validator_below_its_floor_does_not_make_the_others_wait_for_their_deadlines` requires 76 of 80 slots, gets 9, and is expected to fail.
+
+**The slow restoration is no deadlock.** A trace of that test shows the gap shrink by one piece, of 1 or 16 slots, about every 20 s. Its `max_unevicted_bytes` of 1 pauses the restoration until the next eviction, so the first pieces' size decides whether 180 s suffice.
