@@ -8,7 +8,7 @@ The seed had a validator with a `max_leader_timeout_ms` of 60. With slots of 1 s
 
 **Tried.** `Peers::has_quorum_without` left out a validator whose status has a floor at or above the slot. That passed the test below and 2,000 seeds.
 But `a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain` then failed: the chain kept its schedule, and the full recovery did not end within 180 s.
-That failure is not diagnosed. The change only moves timeouts, so it may expose another bug, in the restoration of blocks.
+The first guess was another bug, in the restoration of blocks.
 
 **Test.** `a_validator_below_its_floor_does_not_make_the_others_wait_for_their_deadlines` requires 76 of 80 slots, gets 9, and is expected to fail.
 
