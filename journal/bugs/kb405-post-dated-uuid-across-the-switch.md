@@ -18,3 +18,6 @@ submission before the id's range advised to submit it later. A cancellation now 
 (`a_uuid_v7_that_version_3_paid_long_before_its_time_is_found_and_not_cancelled`).
 
 **Test.** `a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid_again` is expected to fail.
+
+A second tester had such an id renewed after its range, on the validators' absence of the whole id. For an unmigrated member the client now checks the statement before it believes that absence
+(`a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed`). It still believes it if the statement is too long or cannot be read, and a user of the HTTP API has no such check.

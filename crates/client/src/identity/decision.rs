@@ -173,7 +173,8 @@ impl Identity {
                 return !is_own_use
                     || classify_use(query, id_use, parameters) != Verdict::Finalized;
             }
-            IdState::Expired { is_final: true } => false,
+            // Version 3 may have paid it before its range, which the validators do not check.
+            IdState::Expired { is_final: true } => true,
             _ => match key.get_deadline_ms(0, parameters.get_deduplication_window_ms()) {
                 Some(range_end_ms) => {
                     // Version 3 may have paid it before its range, as well as after.

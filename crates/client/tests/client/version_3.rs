@@ -325,6 +325,23 @@ async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_found_and_not_can
     }
 }
 
+#[tokio::test]
+async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 8 * WINDOW_MS).await;
+    let now_ms = get_unix_time_ms();
+    let date_ms = now_ms - 2 * WINDOW_MS;
+    let id = make_dated_id(date_ms, "early");
+    let early = sign_body(&network, &build_dated_body(id, now_ms - 8 * WINDOW_MS));
+    network.finalize_transfers(&[early]).await;
+    network.set_lag_ms(4 * WINDOW_MS).await;
+    network.switch_to_version_4().await;
+    network.set_lag_ms(0).await;
+    let renewal = build_payment(id, now_ms, Some(date_ms));
+    let result = submit_payment(&start_client(&network), &network, &renewal).await;
+    assert_eq!(result.status, PaymentStatus::Finalized, "{}", result.reason);
+    assert_eq!(result.applied.unwrap().0.as_ref().get_id(), id);
+}
+
 /// A limit: nothing checks a dated id in its range until its member has migrated.
 #[tokio::test]
 #[should_panic = "the id is paid again"]
