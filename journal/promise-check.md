@@ -257,3 +257,49 @@ In the first run every transfer of the load got a definite answer, and none expi
 Blocks decided 1,139 of the checker's 1,241 `pending` answers; the deadlines of the others passed before their validator had been live for 10 s.
 
 The power loss drops unsynced page cache but keeps direct writes, which the WAL and the archive use. It shows that a write precedes its vote; only the simulated disk would catch a missing fsync.
+
+## Protocol version 4
+
+A model tester that wrote none of the code ran release builds on four shared cores of one machine, with mutual TLS, no network delays, and a deduplication window of 20 s unless stated.
+Beside `delmora load` and the checker, a second recorder raced payments, renewals, edits and cancels through the API and the commands, killed commands, and resubmitted ids of any age under new deadlines.
+After a lost disk or index, it killed `f` other validators, and asked the restored one for up to 600 old ids. Every answer was compared with the chain.
+
+- **Main:** kills, a pause longer than the window, a lost disk after three windows, a deleted `index/` and `permanent-log/`, a halt of 26 s, a kill of all with `f` absent, a reboot of all with one absent
+  (no block after `f` runs of `delmora resume`, progress after `f + 1`), a replaced validator, a reboot of all, and a lost disk with kills during its restoration.
+- **Switch:** a rolling upgrade from 0.4.0 with one rollback, a kill of all, the switch with one validator down and the others killed, a killed migration, a lost disk, a deleted index and log on all, and a reboot of all.
+- **Random:** a seeded sequence of such faults, of restored backups and of rapid kills.
+
+| Commit | Validators, rate | Faults | Slots | Transfers applied | Wrong answers |
+|---|---|---|---|---|---|
+| `da711403` | 8, 400 | Main | 980 | 90,226 | 0 |
+| `da711403` | 7, 200 | Switch | 778 | 32,637 | 0 |
+| `da711403` | 7, 100 | Switch, while coin views decide every slot | 796 | 17,889 | 0 |
+| `da711403` | 7, 200 | Every disk is lost in turn; then all lose `index/` and `permanent-log/` at once | 1,034 | 51,546 | 0 |
+| `da711403` | 7, 200 | Random, with a quota of 1,200 that no member reached | 797 | 41,384 | 0 |
+| `da711403` | 7, 200 | Random, with a quota of 400 | 811 | 37,466 | 0 |
+| `331cc6ac` | 8, 300 | Random, with a window of 24 s | 872 | 64,518 | 0 |
+| `331cc6ac` | 7, 300 | Random | 911 | 58,659 | 0 |
+| `331cc6ac` | 7, 3,000 | Three lost disks, an inverted byte in every validator's permanent log, a truncated index table | 826 | 543,572 | 0 |
+| `331cc6ac` | 7, 200 | A quorum starts from unmarked snapshots, with and without a reboot; it halted both times | 451 | 18,443 | 0, but the stall below |
+| `331cc6ac` | 7, 200 | Two validators are down for 40 s | 339 | 15,798 | 0 |
+| `7c4785ab` | 8, 300 | Random, with a window of 30 s | 965 | 64,291 | 0 |
+| `44b7440f` | 8, 400 | Main | 1,056 | 90,049 | 0 |
+| `44b7440f` | 7, 200 | Switch | 792 | 33,293 | 0 |
+| `f30efce0` | 8, 400 | Main | 1,094 | 90,712 | 0 |
+| `f30efce0` | 7, 200 | Switch | 788 | 33,211 | 0 |
+
+As a control, a build without the permanent log failed the second recorder's check after its lost disk: 742 contradicted answers, and that validator stopped with a conflicting chain.
+
+**One violation, of liveness.** In the run with snapshots, a validator proved no absence for 10 s while a quorum finalized blocks. The cause needs no fault: a renewal or cancel used an id while the absence of its expired attempt was being attested,
+and the peers then refused the whole assertion. That request got `overloaded` after 5 s, and the client's other absences waited behind it: 6 of 6 times on `331cc6ac` and `44b7440f`, and never on release 0.4.0.
+Every run before the fix had it or an unanswered absence in an outage, which the checker accepts, because `overloaded` decides nothing. With [the fix](api-version-4.md#an-absence-beside-a-later-use) in `f30efce0` it occurred 0 of 6 times, and absences failed only in the halt.
+
+**Observations that are no violations.**
+
+- Before each switch, version 3 paid 2 to 11 of the checker's ids again, after their retention and under a new deadline, as documented. No id was used twice from the switch on.
+- For one window of slots after the switch, a paid dated id whose range has ended is `pending`. The API's manual now says so.
+- While a validator restores its history, old dated ids are `indeterminate` and old permanent ones `overloaded`. None was `unknown`.
+- In a halt, a request that needs an absence takes up to 10 s, whatever its `timeout_ms`.
+- With a quota of 400, payments stopped below 350 ids, and cancels only at 400.
+
+Not covered: more than eight validators, partitions, Byzantine validators, clock steps, a real power loss, cold stores and the Python client.
