@@ -31,7 +31,10 @@ pub(crate) fn list_memory_budgets(
         ("batch pool", get_max_pool_bytes(max_block_bytes)),
         ("index", options.index.get_max_memory_bytes()),
         ("WAL", MAX_GROUP_BYTES),
-        ("archive", LedgerOptions::MAX_ARCHIVE_MEMORY_BYTES),
+        (
+            "archive",
+            LedgerOptions::get_max_archive_memory_bytes(max_block_bytes),
+        ),
         (
             "block downloads",
             MAX_RANGE_SYNC_BYTES + MAX_BLOCK_RESTORATION_BYTES,

@@ -179,6 +179,7 @@ impl Configuration {
         let max_version = Self::MAX_PROTOCOL_VERSION.into();
         check_range("version", protocol_version.into(), 1..=max_version)?;
         let rules = ProtocolVersion::from_number(protocol_version);
+        rules.check_block_limit(&parameters)?;
         ensure!(
             parameters.deduplication_window_ms.is_some() == rules.has_execution_summary(),
             "version",

@@ -1,6 +1,9 @@
 //! How the protocol versions differ. Validators run versions 3 and 4, but sync from the genesis and
 //! audits execute the slots of every version again.
 
+use crate::error::ensure;
+use crate::{Parameters, Result};
+
 /// The rules of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProtocolVersion {
@@ -59,6 +62,18 @@ impl ProtocolVersion {
     /// Returns whether ids are dated or permanent, with markers and limits (I1 to I4).
     pub fn has_permanent_ids(self) -> bool {
         self >= Self::V4
+    }
+
+    /// Requires that `max_block_bytes` is within this version's limit.
+    pub(crate) fn check_block_limit(self, parameters: &Parameters) -> Result<()> {
+        const MAX_BYTES_BEFORE_V4: usize = 16_000_000;
+        let byte_count = parameters.max_block_bytes;
+        ensure!(
+            self >= Self::V4 || byte_count <= MAX_BYTES_BEFORE_V4,
+            "max_block_bytes",
+            "{byte_count} exceeds {MAX_BYTES_BEFORE_V4}, which needs protocol version 4 in force"
+        );
+        Ok(())
     }
 
     /// Returns whether execution refuses a member key that a change has revoked.

@@ -49,7 +49,7 @@ impl Parameters {
     /// The default of `deduplication_window_ms`: 72 hours.
     pub const DEFAULT_DEDUPLICATION_WINDOW_MS: u64 = 72 * HOUR_MS;
     /// The highest `max_block_bytes` that any configuration can have.
-    pub const MAX_BLOCK_BYTES: usize = 16_000_000;
+    pub const MAX_BLOCK_BYTES: usize = 64_000_000;
 
     /// Returns the default parameters of a network that starts at `genesis_time_ms`.
     pub const fn new(genesis_time_ms: u64) -> Self {

@@ -11,9 +11,6 @@ use parking_lot::Mutex;
 use super::extent::Extent;
 use crate::{File, Result};
 
-/// Bounds the bytes of a segment that no executed block uses, whatever batches the peers send.
-const MAX_UNUSED_BYTES: usize = 16 << 20;
-
 /// The location of a batch that is durable in the archive, whether or not a block holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StagedBatch {
@@ -78,11 +75,11 @@ impl Staging {
     }
 
     /// Durably appends `batches` to segment `number`. Returns `None` if that segment takes no more.
-    /// `uncommitted_bytes` is the size of the executed blocks that have not taken their batches yet.
+    /// `max_unused_bytes` limits its batches that no record refers to.
     pub fn stage_batches(
         &self,
         number: u64,
-        uncommitted_bytes: usize,
+        max_unused_bytes: usize,
         batches: &[&Batch],
         buffer: &mut Vec<u8>,
     ) -> Result<Option<Vec<StagedBatch>>> {
@@ -90,7 +87,7 @@ impl Staging {
             |batch| borsh::object_length(batch).expect("sequence lengths fit in u32");
         let Some((file, file_id, offset)) = self.reserve_space(
             number,
-            uncommitted_bytes,
+            max_unused_bytes,
             batches.iter().map(measure_batch).sum(),
         ) else {
             return Ok(None);
@@ -125,12 +122,12 @@ impl Staging {
     fn reserve_space(
         &self,
         number: u64,
-        uncommitted_bytes: usize,
+        max_unused_bytes: usize,
         byte_count: usize,
     ) -> Option<(Arc<File>, u64, u64)> {
         let mut guard = self.ends.lock();
         let end = (guard.get_mut(&number))
-            .filter(|end| end.unused_bytes + byte_count <= MAX_UNUSED_BYTES + uncommitted_bytes)?;
+            .filter(|end| end.unused_bytes + byte_count <= max_unused_bytes)?;
         let file = end.file.clone()?;
         end.unused_bytes += byte_count;
         end.has_staged_batches = true;

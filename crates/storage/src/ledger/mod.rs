@@ -23,7 +23,7 @@ use delmora_types::{
 };
 pub use index::{INDEX_DIRECTORY, open_index};
 pub use options::LedgerOptions;
-use options::{MAX_UNSYNCED_BLOCK_COUNT, MAX_UNSYNCED_BYTES};
+use options::{LARGE_BLOCK_BYTES, MAX_UNSYNCED_BLOCK_COUNT, get_max_unsynced_bytes};
 use parking_lot::{Mutex, RwLock};
 pub use reader::LedgerReader;
 use shared::{Shared, Tail};
@@ -194,6 +194,13 @@ impl Ledger {
         let mut tail = self.shared.tail.write();
         tail.state = state;
         tail.unsynced_blocks.push_back(finalized.clone());
+        drop(tail);
+        if finalized.block.get_byte_size() >= LARGE_BLOCK_BYTES {
+            self.request_run(BackgroundTask::ArchiveSync);
+            if self.shared.index.get_frozen_slot().is_some() {
+                self.request_run(BackgroundTask::IndexMaintain);
+            }
+        }
         Ok(finalized)
     }
 
@@ -232,14 +239,19 @@ impl Ledger {
 
     /// Has the background thread, if there is one, run [`Self::sync_archive`] without its pause.
     pub fn request_archive_sync(&self) {
+        self.request_run(BackgroundTask::ArchiveSync);
+    }
+
+    fn request_run(&self, requested: BackgroundTask) {
         (self.workers.iter())
-            .filter(|(task, _)| *task == BackgroundTask::ArchiveSync)
+            .filter(|(task, _)| *task == requested)
             .for_each(|(_, worker)| worker.request_run());
     }
 
     fn is_tail_full(&self) -> bool {
         let tail = self.shared.tail.read();
-        tail.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES
+        let parameters = tail.state.get_configuration().get_parameters();
+        tail.get_unsynced_bytes() >= get_max_unsynced_bytes(parameters.max_block_bytes)
             || tail.unsynced_blocks.len() >= MAX_UNSYNCED_BLOCK_COUNT
     }
 }

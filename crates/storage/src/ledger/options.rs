@@ -6,9 +6,15 @@ use crate::archive::SLOTS_PER_SEGMENT;
 use crate::cold_store::PART_BYTES;
 use crate::{ColdStoreConfig, IndexOptions};
 
-/// Above either limit, an append syncs first.
-pub(super) const MAX_UNSYNCED_BYTES: usize = 16 << 20;
+/// Above this count or [`get_max_unsynced_bytes`], an append syncs first.
 pub(super) const MAX_UNSYNCED_BLOCK_COUNT: usize = 256;
+/// A block of this size does not wait for the pauses of the archive's and the index's tasks, in which
+/// further ones would reach the limits that stall an append.
+pub(super) const LARGE_BLOCK_BYTES: usize = 2 << 20;
+
+pub(super) fn get_max_unsynced_bytes(max_block_bytes: usize) -> usize {
+    (2 * max_block_bytes).max(16 << 20)
+}
 
 /// Settings of a [`super::Ledger`].
 #[derive(Clone, Debug)]
@@ -33,8 +39,10 @@ pub struct LedgerOptions {
 }
 
 impl LedgerOptions {
-    /// The blocks that await a commit, their encoding, and two parts of an upload.
-    pub const MAX_ARCHIVE_MEMORY_BYTES: usize = 2 * MAX_UNSYNCED_BYTES + 2 * PART_BYTES;
+    /// Returns the memory of the blocks that await a commit, their encoding, and two parts of an upload.
+    pub fn get_max_archive_memory_bytes(max_block_bytes: usize) -> usize {
+        2 * get_max_unsynced_bytes(max_block_bytes) + 2 * PART_BYTES
+    }
 }
 
 impl Default for LedgerOptions {

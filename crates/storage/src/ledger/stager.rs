@@ -11,6 +11,11 @@ use crate::{Result, StagedBatch};
 /// segment cannot refer to it, and hold a copy.
 const HORIZON_SLOTS: u64 = 2;
 
+/// Returns the limit on the bytes of a segment that no executed block uses, whatever batches the peers send.
+fn get_max_unused_bytes(max_block_bytes: usize) -> usize {
+    (4 * max_block_bytes).max(16 << 20)
+}
+
 /// Stores batches in the archive ahead of their block, so that they are written only once.
 pub struct BatchStager {
     pub(super) shared: Arc<Shared>,
@@ -35,10 +40,13 @@ impl BatchStager {
             return None;
         }
         let number = layout.get_segment_number(last_slot + HORIZON_SLOTS);
+        let state = self.shared.get_state();
+        let max_block_bytes = state.get_configuration().get_parameters().max_block_bytes;
+        // Executed blocks take their batches only when they are committed.
         let uncommitted_bytes = self.shared.tail.read().get_unsynced_bytes();
         let result = self.shared.archive.staging.stage_batches(
             number,
-            uncommitted_bytes,
+            get_max_unused_bytes(max_block_bytes) + uncommitted_bytes,
             batches,
             &mut self.buffer,
         );

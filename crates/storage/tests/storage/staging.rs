@@ -5,7 +5,7 @@ use std::fs;
 use delmora_persistence::BlockStore;
 use delmora_storage::{Ledger, StagedBatch};
 use delmora_types::api::BlockSummary;
-use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Slot};
+use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Parameters, Slot, dealer};
 
 use crate::cold_store::build_directory_config;
 use crate::fixture::{Fixture, assert_corrupt, flip_byte, wait_until};
@@ -129,6 +129,21 @@ fn unused_batches_are_bounded() {
         .count();
     assert!(accepted_count > 10);
     assert!(get_segment_bytes(&fixture) < 17 << 20);
+}
+
+#[test]
+fn the_bound_on_unused_batches_holds_four_full_blocks() {
+    let parameters = Parameters {
+        max_block_bytes: 8 << 20,
+        ..Parameters::new(0)
+    };
+    let network = dealer::deal_network(1, parameters, &[("region", "host:1"); 4], 4).unwrap();
+    let mut fixture = Fixture::from_genesis(network.genesis);
+    let mut ledger = fixture.open_manual_ledger();
+    fixture.extend_ledger(&mut ledger, 1, 1);
+    fixture.generate_blocks(1, TRANSFER_COUNT);
+    while stage_batches(&ledger, &get_batches(&fixture, 2)).is_some() {}
+    assert!((31 << 20..33 << 20).contains(&get_segment_bytes(&fixture)));
 }
 
 /// A laggard seals for a slot near its peers' tip, and may evict the segment before it gets there.

@@ -69,6 +69,29 @@ fn markers_and_limits_wait_until_version_4_is_in_force() {
 }
 
 #[test]
+fn blocks_above_16_megabytes_wait_until_version_4_is_in_force() {
+    let set_limit = |max_block_bytes| vec![Operation::SetMaxBlockBytes { max_block_bytes }];
+    let mut chain = Chain::with_version(3);
+    execute_change(&mut chain, set_limit(16_000_000));
+    chain.append_window();
+    schedule_version_4(&mut chain);
+    let record = chain.approve_change(set_limit(16_000_001));
+    for _ in 0..WINDOW {
+        chain.assert_skipped(&record, "needs protocol version 4 in force");
+    }
+    execute_change(&mut chain, set_limit(64_000_000));
+    let record = chain.approve_change(set_limit(64_000_001));
+    chain.assert_skipped(&record, "outside 256..=64000000");
+
+    let parameters = Parameters {
+        max_block_bytes: 64_000_000,
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    let network = dealer::deal_network(1, parameters, &[("region", "host:1"); 4], 2).unwrap();
+    assert_error_contains(network.genesis.with_protocol_version(3), "version 4");
+}
+
+#[test]
 fn a_member_follows_the_default_limits_until_it_has_its_own() {
     let parameters = Parameters {
         window: WINDOW,

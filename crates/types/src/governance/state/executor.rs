@@ -187,6 +187,7 @@ impl<'a> Executor<'a> {
             contents,
             participants,
         } = change.compute_effect(self.contents.clone(), assign_index)?;
+        rules.check_block_limit(&contents.parameters)?;
         if rules.has_revoked_keys() {
             self.state.revoked_keys = (self.state.revoked_keys)
                 .append_change(&self.contents.members, &contents.members)?;
