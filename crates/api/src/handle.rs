@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use delmora_types::api::BlockSummary;
+use delmora_types::api::{BlockSummary, Impairment};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, MemberId, Transfer, Verifier};
 use prometheus_client::registry::Registry;
@@ -59,6 +59,7 @@ impl Api {
             pending,
             stream_cancellation: shutdown.child_token(),
             shutdown,
+            impairment: Default::default(),
             is_ready: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             genesis,
@@ -103,6 +104,13 @@ impl Api {
         self.state.is_retired.store(true, Ordering::Release);
         self.state.is_ready.store(false, Ordering::Release);
         self.state.stream_cancellation.cancel();
+    }
+
+    /// Sets what submissions and probes report as `Delmora-Impaired`. An impairment ends the
+    /// submissions that have asked for that. It does not block.
+    pub fn set_impairment(&self, impairment: Option<Impairment>) {
+        (self.state.impairment)
+            .send_if_modified(|current| std::mem::replace(current, impairment) != impairment);
     }
 
     /// Completes the receipts of a decided block, which need not be published yet.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use delmora_types::Genesis;
-use delmora_types::api::{Status, ValidatorState};
+use delmora_types::api::{Impairment, Status, ValidatorState};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
@@ -41,6 +42,7 @@ pub(crate) struct State {
     pub shutdown: CancellationToken,
     /// Aborts the streams. It is cancelled at shutdown and at retirement, after which no slot follows.
     pub stream_cancellation: CancellationToken,
+    pub impairment: watch::Sender<Option<Impairment>>,
     pub is_ready: AtomicBool,
     pub is_retired: AtomicBool,
 }

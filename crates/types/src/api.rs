@@ -1,6 +1,7 @@
 //! Request and response bodies of the HTTP API, shared by the server and the client.
 //! `docs/api.md` specifies the JSON and binary encodings.
 
+mod flow_control;
 mod governance;
 mod request;
 mod result;
@@ -13,6 +14,9 @@ mod stream;
 mod usage;
 mod verdict;
 
+pub use flow_control::{
+    FlowState, Impairment, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
+};
 pub use governance::{ChangeStatus, ConfigurationProofPage, KeyGeneration, RecordRequest};
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};

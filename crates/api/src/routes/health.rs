@@ -11,6 +11,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::Query;
+use super::flow_headers::insert_flow_headers;
 use super::response_body::build_response;
 use crate::error::ApiError;
 use crate::state::State;
@@ -42,7 +43,9 @@ pub(super) async fn get_status(
         let health = status.health.insert(state.health.get_health());
         health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);
     }
-    Json(status).into_response()
+    let mut response = Json(status).into_response();
+    insert_flow_headers(&state, response.headers_mut());
+    response
 }
 
 /// Get the genesis

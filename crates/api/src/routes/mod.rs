@@ -3,6 +3,7 @@
 mod blocks;
 mod configuration;
 mod extract;
+mod flow_headers;
 mod guard;
 mod health;
 mod lookup;

@@ -2,13 +2,14 @@
 
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, header};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse};
 use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::extract::{Context, Query};
+use super::flow_headers::{ends_on_impairment, insert_flow_headers};
 use super::openapi::BinaryBody;
 use super::request_body::{decode_submission, read_body};
 use super::response_body::encode_results;
@@ -44,14 +45,26 @@ pub(super) async fn submit_transfers(
     context: Context,
     Query(parameters): Query<SubmitParameters>,
     request: Request,
+) -> Response {
+    let result = handle_submission(&context, parameters, request).await;
+    let mut response = result.into_response();
+    insert_flow_headers(&context.state, response.headers_mut());
+    response
+}
+
+async fn handle_submission(
+    context: &Context,
+    parameters: SubmitParameters,
+    request: Request,
 ) -> Result<Response, ApiError> {
+    let ends_on_impairment = ends_on_impairment(request.headers());
     let (state, caller) = (&context.state, &context.caller);
     let arrival = Instant::now();
     let wait_timeout = context.parse_timeout(parameters.timeout_ms, DEFAULT_TIMEOUT_MS)?;
     let format = Format::from_header(request.headers(), header::CONTENT_TYPE);
     let result_format = ResultFormat::from_headers(request.headers());
     let max_bytes = state.limits.max_request_bytes;
-    let body = read_body(&context, request.into_body(), max_bytes).await?;
+    let body = read_body(context, request.into_body(), max_bytes).await?;
     // An HTTP/1.1 client that is still sending would not see the refusal.
     let admitter = state.get_admitter()?;
 
@@ -74,6 +87,7 @@ pub(super) async fn submit_transfers(
         arrival,
         received_at,
         wait_timeout,
+        ends_on_impairment,
         has_receipts: parameters.receipts.unwrap_or(true),
     };
     let SubmissionResults {
@@ -82,7 +96,7 @@ pub(super) async fn submit_transfers(
         is_backlogged,
     } = submission.submit_transfers(&candidates).await?;
     state.metrics.count_results(&results);
-    let mut response = encode_results(&context, result_format, WorkClass::Submit, results).await?;
+    let mut response = encode_results(context, result_format, WorkClass::Submit, results).await?;
     if is_backlogged {
         (response.headers_mut()).insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
     }

@@ -44,6 +44,7 @@ pub(crate) struct Submission<'a> {
     /// When the last byte of the body arrived.
     pub received_at: Instant,
     pub wait_timeout: Duration,
+    pub ends_on_impairment: bool,
     pub has_receipts: bool,
 }
 
@@ -114,7 +115,7 @@ impl Submission<'_> {
         Ok((answers, unproved))
     }
 
-    /// Waits until every admission is resolved, the timeout passes or the server shuts down, and
+    /// Waits until every admission is resolved, the timeout passes or the wait is interrupted, and
     /// then until the unresolved ones are on disk.
     async fn wait_for_answers(&self, admissions: &[Admission]) -> Result<(), ApiError> {
         let iter_unresolved = || admissions.iter().filter_map(Admission::get_unresolved);
@@ -130,8 +131,12 @@ impl Submission<'_> {
                 }
             };
             let waiting = timeout_at(self.arrival + self.wait_timeout, all_resolved);
-            if let Some(Ok(())) = self.state.shutdown.run_until_cancelled(waiting).await {
-                return Ok(());
+            tokio::select! {
+                biased;
+                result = waiting => if result.is_ok() {
+                    return Ok(());
+                },
+                () = self.wait_for_interruption() => {}
             }
         }
         let all_persisted = async {
@@ -145,6 +150,15 @@ impl Submission<'_> {
         timeout(PERSISTENCE_TIMEOUT, all_persisted)
             .await
             .map_err(|cause| ApiError::storage_failure("write the transfers to disk", cause))
+    }
+
+    /// Waits for the shutdown, or for an impairment if that ends this submission.
+    async fn wait_for_interruption(&self) {
+        let mut impairment = self.state.impairment.subscribe();
+        tokio::select! {
+            () = self.state.shutdown.cancelled() => {}
+            _ = impairment.wait_for(Option::is_some), if self.ends_on_impairment => {}
+        }
     }
 
     /// Replaces each provisional answer whose id is used.

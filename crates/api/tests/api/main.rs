@@ -12,6 +12,7 @@ mod configuration;
 mod deduplication;
 mod documents;
 mod fixture;
+mod flow_control;
 mod id_schemes;
 mod identity;
 mod isolation;
