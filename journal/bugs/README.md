@@ -20,7 +20,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
 | [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Partly fixed | One more lookup for each row under protocol version 1 | Paid files report at once. The other two waits have an argument, and no attempt |
-| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Open | None recorded | Cancellations migrate first, and lookups before the id's range read the statement. Three options for submissions would stall members or depend on history |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counts as a voter | Open | None recorded | A fix passed 2,000 seeds, but makes another test miss its timeout, whose restoration waits for each eviction |
 
@@ -34,6 +33,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB2](kb2-floods-starve-banks.md) | Floods starved honest banks | Fixed † | Small banks' p99 in `saturation` is 7.2 s instead of 4.0; new known misses; more resubmissions |
 | [KB3](kb3-listed-validators-clear-an-id.md) | Two validators' statuses cleared an id | Fixed | With at most `f` listed, 200,000 rows take 22.2 s instead of 14.5 |
 | [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Fixed in version 4; see KB405 | [That of version 4](../version-4-cost.md) |
+| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Fixed † | Such a member migrates before its next dated id |
 | [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Fixed in version 4 | That of KB4; a recurring reference needs its period |
 | [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Fixed in version 4 † | One marker for each batch |
 | [KB7](kb7-repeat-without-id.md) | A repeat without `--id` paid twice | Fixed | `--config` needs `--id` |

@@ -1,5 +1,6 @@
 //! The interface between the HTTP API and the validator runtime.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
@@ -53,6 +54,10 @@ pub trait ChainReader: Send + Sync + 'static {
     fn find_cached_entries(&self, _keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
         None
     }
+
+    /// Returns for each member a time that no *post-dated* id exceeds: a UUIDv7 that an earlier
+    /// protocol version paid so long before its time that the index forgets it within its range.
+    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64>;
 
     /// Answers from the index and from the entries that have left it, in order.
     fn look_up_history(&self, queries: &[HistoryQuery])

@@ -380,9 +380,11 @@ impl Submitter {
         let Some(entry) = self.entries.get(&id) else {
             return;
         };
-        let is_unmigrated = status == Some(TransferStatus::Unmigrated)
-            && entry.attempt.transfer.as_ref().get_key().get_kind() == IdKind::Permanent;
-        if is_unmigrated && entry.attempt.migration_check_count == 0 {
+        let is_unmigrated = status == Some(TransferStatus::Unmigrated);
+        // Few dated ids need a migration, so one faulty validator must not start it.
+        let is_permanent =
+            entry.attempt.transfer.as_ref().get_key().get_kind() == IdKind::Permanent;
+        if is_unmigrated && is_permanent && entry.attempt.migration_check_count == 0 {
             *result = VerifiedResult::Resolved(IdState::Unmigrated);
             return;
         }

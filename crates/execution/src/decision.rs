@@ -1,10 +1,12 @@
 //! The outcome of one transfer (I1 to I4).
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use delmora_types::mutation::WindowMutation;
 use delmora_types::{
-    ChainState, Fingerprints, IdKind, IdRules, IdentityState, IndexEntry, Outcome, TransferRef,
+    ChainState, Fingerprints, IdKind, IdRules, IdentityState, IndexEntry, Marker, MemberId,
+    Outcome, TransferRef,
 };
 
 use crate::legacy;
@@ -91,5 +93,23 @@ pub fn decide_transfer(
     let entry = entry.filter(|entry| entry.retain_until_ms >= state.get_next_start_ms());
     decide_id(state.get_identity(), transfer, entry.as_ref(), || {
         Fingerprints::compute(transfer)
+    })
+}
+
+/// Returns whether a block could apply `transfer` although an earlier protocol version has paid its
+/// dated id and the index has forgotten that. Such an id is at most its member's time in
+/// `post_dated_times_ms`. Not every validator has those times, so only admission can apply this rule.
+pub fn may_repeat_post_dated_id(
+    state: &ChainState,
+    transfer: TransferRef<'_>,
+    post_dated_times_ms: &BTreeMap<MemberId, u64>,
+) -> bool {
+    let key = transfer.get_key();
+    (post_dated_times_ms.get(&key.debtor_member)).is_some_and(|latest_ms| {
+        key.get_time_ms().is_some_and(|time_ms| time_ms <= *latest_ms)
+            && (state.get_identity())
+                .is_some_and(|identity| !identity.get_member(key.debtor_member).is_migrated)
+            // The imports of the migration have dated ids themselves.
+            && !matches!(transfer.get_marker(), Some(Marker::Import(_)))
     })
 }

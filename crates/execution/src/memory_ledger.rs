@@ -1,9 +1,11 @@
 //! A ledger whose index is a hash map, for audits and as the reference in tests.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use delmora_types::mutation::WindowMutation;
-use delmora_types::{CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, TransferKey};
+use delmora_types::{
+    CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, MemberId, TransferKey,
+};
 
 use crate::block::execute_block;
 
@@ -23,6 +25,19 @@ impl MemoryLedger {
             state: ChainState::from_genesis(genesis),
             index: HashMap::new(),
         }
+    }
+
+    /// Returns each member's latest time of a UUIDv7 whose entry ends before its range does.
+    pub fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
+        let parameters = self.state.get_configuration().get_parameters();
+        let mut times_ms = BTreeMap::new();
+        for (key, entry) in &self.index {
+            if key.is_post_dated(entry, parameters.get_deduplication_window_ms()) {
+                let latest_ms = times_ms.entry(key.debtor_member).or_default();
+                *latest_ms = key.get_time_ms().unwrap_or(0).max(*latest_ms);
+            }
+        }
+        times_ms
     }
 
     /// Executes the verified block of the next slot.

@@ -1,5 +1,6 @@
 //! The runtime as the HTTP API sees it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
@@ -45,6 +46,10 @@ impl ChainReader for RuntimeBackend {
 
     fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
         self.state.reader.find_cached_entries(keys)
+    }
+
+    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
+        self.state.reader.get_post_dated_times_ms()
     }
 
     fn look_up_history(

@@ -70,6 +70,14 @@ pub struct IndexEntry {
     pub retain_until_ms: u64,
 }
 
+impl TransferKey {
+    /// Returns whether this is a dated id whose `entry` ends before its range does. Only protocol
+    /// versions 2 and 3 make such an entry, for an id that is paid over a window before its time.
+    pub fn is_post_dated(&self, entry: &IndexEntry, deduplication_window_ms: u64) -> bool {
+        self.get_deadline_ms(0, deduplication_window_ms) > Some(entry.retain_until_ms)
+    }
+}
+
 impl IndexEntry {
     /// The `retain_until_ms` of a transfer that took effect under protocol version 1, and from
     /// version 4 on of an id that is imported or not dated.

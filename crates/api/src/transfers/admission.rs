@@ -208,6 +208,7 @@ impl Admitter {
         let (candidates, is_late) = (&queued.candidates, queued.deadline <= Instant::now());
         // The chain's time stands still in a halt.
         let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
+        let post_dated_times_ms = self.reader.get_post_dated_times_ms();
         let mut admissions = Vec::with_capacity(candidates.len());
         let mut unverified = Vec::with_capacity(candidates.len());
         for (index, candidate) in candidates.iter().enumerate() {
@@ -220,7 +221,7 @@ impl Admitter {
                 });
             };
             admissions.push(
-                check_candidate(tip, now_ms, candidate)
+                check_candidate(tip, now_ms, &post_dated_times_ms, candidate)
                     .map(add_unverified)
                     .err(),
             );

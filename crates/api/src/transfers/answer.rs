@@ -112,7 +112,7 @@ impl Answer {
             Outcome::Unmigrated => (
                 TransferStatus::Unmigrated,
                 format!(
-                    "member {member} must import its earlier ids before it uses permanent ones; run `delmora transfer migrate`, and resubmit"
+                    "member {member} must import its earlier ids before it uses this one; run `delmora transfer migrate`, and resubmit"
                 ),
             ),
             _ => return None,

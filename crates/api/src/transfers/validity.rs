@@ -1,13 +1,16 @@
 //! The checks of a submitted transfer that need neither its signature nor the index.
 
-use delmora_execution::decide_transfer;
-use delmora_types::{ChainState, Header, Outcome, Transfer, TransferKey, TransferRef};
+use std::collections::BTreeMap;
+
+use delmora_execution::{decide_transfer, may_repeat_post_dated_id};
+use delmora_types::{ChainState, Header, MemberId, Outcome, Transfer, TransferKey, TransferRef};
 
 use super::candidate::{Admission, Candidate};
 
 pub(super) fn check_candidate<'a>(
     tip: &ChainState,
     now_ms: u64,
+    post_dated_times_ms: &BTreeMap<MemberId, u64>,
     candidate: &'a Candidate,
 ) -> Result<&'a Transfer, Admission> {
     let checked = (candidate.as_ref())
@@ -36,6 +39,9 @@ pub(super) fn check_candidate<'a>(
         }
         outcome @ (Outcome::OverQuota | Outcome::Unmigrated) => {
             Err(Admission::Ineligible(key, outcome))
+        }
+        _ if may_repeat_post_dated_id(tip, transfer, post_dated_times_ms) => {
+            Err(Admission::Ineligible(key, Outcome::Unmigrated))
         }
         // An expired transfer can still enter a slot that has started.
         _ => Ok(checked),

@@ -1,6 +1,6 @@
 //! An in-memory ledger with injectable storage faults.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -128,6 +128,10 @@ impl ChainReader for MemoryBackend {
         drop(ledger);
         hook.into_iter().for_each(|hook| hook());
         Ok(entries)
+    }
+
+    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
+        self.executor.lock().get_post_dated_times_ms()
     }
 
     fn can_answer_from_live_tables(&self, queries: &[HistoryQuery]) -> bool {

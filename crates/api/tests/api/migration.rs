@@ -102,6 +102,23 @@ async fn transfers_that_are_pending_across_the_switch_get_an_answer() {
 }
 
 #[tokio::test]
+async fn a_post_dated_id_of_version_3_is_refused_until_its_member_has_migrated() {
+    let fixture = Fixture::start_version_3().await;
+    let id = build_uuid_v7(synchronize_clock(&fixture) + 3 * WINDOW_MS, 1);
+    let paid = sign_attempt(&fixture, id, 9000);
+    assert_eq!(finalize_next(&fixture, &[&paid], 0), [Outcome::Applied]);
+    switch_version(&fixture);
+    advance_time(&fixture, 3 * WINDOW_MS);
+    let later_id = build_uuid_v7(synchronize_clock(&fixture) + 1, 2);
+    let attempts = [id, later_id].map(|id| sign_attempt(&fixture, id, 100_000));
+    let results = fixture.submit_now(&attempts).await;
+    assert_eq!(get_statuses(&results), [Unmigrated, Pending]);
+    migrate_member(&fixture, &[&paid]);
+    let result = submit_one(&fixture, &attempts[0]).await;
+    assert_eq!((result.status, result.slot), (Finalized, Some(Slot(1))));
+}
+
+#[tokio::test]
 async fn a_migration_makes_the_answers_about_earlier_ids_definite() {
     let (fixture, paid) = start_with_payment().await;
     let old_dated = sign_attempt(&fixture, build_uuid_v7(GENESIS_TIME_MS + WINDOW_MS, 1), 0);

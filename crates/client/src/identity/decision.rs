@@ -61,7 +61,7 @@ pub(super) fn convert_state(
         IdState::Indeterminate(reason) => Error::Indeterminate { reason }.into(),
         IdState::Unmigrated => Error::Unmigrated {
             member: query.key.key.debtor_member,
-            reason: "the validators refuse its permanent ids; retry".into(),
+            reason: "the validators refuse this id until it has migrated; retry".into(),
         }
         .into(),
     }

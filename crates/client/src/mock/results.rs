@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use delmora_execution::MemoryLedger;
+use delmora_execution::{MemoryLedger, may_repeat_post_dated_id};
 use delmora_types::api::{LookupRequest, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
@@ -132,13 +132,12 @@ impl Validator {
             }
             return result;
         }
-        let outcome = self
-            .chain
-            .state
-            .lock()
-            .outcomes
-            .get(&transfer.compute_body_hash())
-            .copied();
+        let state = self.chain.state.lock();
+        let post_dated_times_ms = state.ledger.get_post_dated_times_ms();
+        if may_repeat_post_dated_id(&state.ledger.state, transfer, &post_dated_times_ms) {
+            return TransferResult::new(transfer.get_key(), TransferStatus::Unmigrated);
+        }
+        let outcome = state.outcomes.get(&transfer.compute_body_hash()).copied();
         let status = match outcome.filter(|(slot, _)| *slot >= first_slot) {
             Some((_, Outcome::OverQuota)) => TransferStatus::OverQuota,
             Some((_, Outcome::Unmigrated)) => TransferStatus::Unmigrated,

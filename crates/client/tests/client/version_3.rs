@@ -342,9 +342,7 @@ async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed() {
     assert_eq!(result.applied.unwrap().0.as_ref().get_id(), id);
 }
 
-/// A limit: nothing checks a dated id in its range until its member has migrated.
 #[tokio::test]
-#[should_panic = "the id is paid again"]
 async fn a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid_again() {
     let network = MockNetwork::start_version_3(4, WINDOW_MS, 2 * WINDOW_MS).await;
     let body = build_body();
@@ -358,5 +356,7 @@ async fn a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid
             .submit_body(&body, get_secret_key(&network))
             .await,
     );
-    assert!(network.list_id_uses().len() == 1, "the id is paid again");
+    let mut uses = network.list_id_uses();
+    uses.retain(|(transfer, _)| !transfer.as_ref().is_marker());
+    assert!(uses.len() == 1, "the id is paid again");
 }

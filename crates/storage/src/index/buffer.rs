@@ -14,12 +14,11 @@ use super::table_writer::{NewTable, TableWriter};
 use super::{Context, IndexTip};
 use crate::Result;
 
-/// For each member, the latest time of a UUIDv7 that was ahead of the chain when it was inserted.
-/// Such ids stay out of [`Bounds::latest_id_time_ms`], so they cost only their own member reads.
+/// For each member, the latest time of some of its UUIDv7s.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct FutureIds(BTreeMap<MemberId, u64>);
+pub(super) struct LatestIdTimes(pub BTreeMap<MemberId, u64>);
 
-impl FutureIds {
+impl LatestIdTimes {
     /// Returns a time such that only tables with at least that `latest_id_time_ms` can hold `key`.
     pub fn get_ordered_time_ms(&self, key: &TransferKey) -> u64 {
         (key.get_time_ms())
@@ -41,7 +40,11 @@ impl FutureIds {
 pub(super) struct EntryBuffer {
     pub entries: Vec<Entry>,
     pub bounds: Bounds,
-    pub future_ids: FutureIds,
+    /// The ids that were ahead of the chain when they were inserted. They stay out of
+    /// [`Bounds::latest_id_time_ms`], so they cost only their own member reads.
+    pub future_ids: LatestIdTimes,
+    /// The ids whose entry ends before their range does. Only versions 2 and 3 make such entries.
+    pub post_dated_ids: LatestIdTimes,
 }
 
 impl EntryBuffer {
@@ -53,7 +56,8 @@ impl EntryBuffer {
                 slots,
                 latest_id_time_ms: 0,
             },
-            future_ids: FutureIds::default(),
+            future_ids: LatestIdTimes::default(),
+            post_dated_ids: LatestIdTimes::default(),
         }
     }
 
@@ -66,6 +70,7 @@ impl EntryBuffer {
         retention: Interval,
     ) {
         for IndexUpdate { key, entry } in updates {
+            let is_post_dated = key.is_post_dated(entry, tip.window_ms);
             let entry = Entry::new(context.hash_key.compute_hash(key), entry);
             if !self.bounds.positions.contains(entry.get_position())
                 || !retention.contains(entry.get_retention_ms())
@@ -74,6 +79,9 @@ impl EntryBuffer {
             }
             self.entries.push(entry);
             let time_ms = key.get_time_ms().unwrap_or(0);
+            if is_post_dated {
+                self.post_dated_ids.add_id(key.debtor_member, time_ms);
+            }
             if time_ms > tip.link.window_start_ms {
                 self.future_ids.add_id(key.debtor_member, time_ms);
             } else {
@@ -129,6 +137,7 @@ impl Memtable {
             entries,
             bounds,
             future_ids,
+            post_dated_ids,
         } = &mut self.buffer;
         for entry in &slot_buffer.entries {
             let get_position = |index: &u32| entries[*index as usize].get_position();
@@ -141,6 +150,7 @@ impl Memtable {
         }
         *bounds = bounds.get_hull(slot_buffer.bounds);
         future_ids.add_all(&slot_buffer.future_ids);
+        post_dated_ids.add_all(&slot_buffer.post_dated_ids);
         self.tip = tip;
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{Hash, Slot};
 
 use super::IndexTip;
-use super::buffer::{EntryBuffer, FutureIds};
+use super::buffer::{EntryBuffer, LatestIdTimes};
 use super::entry::{HashKey, PERMANENT_MS};
 use super::gap::Gap;
 use super::history_list::History;
@@ -15,7 +15,9 @@ use super::interval::Interval;
 use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
 use super::table::{Descriptor, Table};
 use super::table_writer::NewTable;
-use super::trailer::{decode_with_trailer, encode_with_trailer};
+use super::trailer::{
+    append_version_5_trailer, decode_version_5_trailer, decode_with_trailer, encode_with_trailer,
+};
 use super::tree::Tree;
 use super::upgrade::{VERSION_1_PREFIX, has_unchecked_history};
 use crate::Result;
@@ -34,7 +36,10 @@ pub(super) struct Manifest<T = Table> {
     pub sequence: u64,
     pub hash_key: HashKey,
     pub tip: IndexTip,
-    pub future_ids: FutureIds,
+    pub future_ids: LatestIdTimes,
+    /// See [`EntryBuffer::post_dated_ids`]. It is stored in the trailer of version 5.
+    #[borsh(skip)]
+    pub post_dated_ids: LatestIdTimes,
     pub tree: Tree<T>,
     pub history: History,
     pub gaps: Vec<Gap>,
@@ -51,7 +56,8 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             sequence: 0,
             hash_key,
             tip,
-            future_ids: FutureIds::default(),
+            future_ids: LatestIdTimes::default(),
+            post_dated_ids: LatestIdTimes::default(),
             tree: Tree::default(),
             history: History::default(),
             gaps: Vec::new(),
@@ -82,6 +88,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             hash_key: self.hash_key,
             tip: self.tip,
             future_ids: self.future_ids.clone(),
+            post_dated_ids: self.post_dated_ids.clone(),
             tree: self.tree.convert_tables(convert)?,
             history: self.history.clone(),
             gaps: self.gaps.clone(),
@@ -167,6 +174,7 @@ impl Manifest {
     /// Adds the result of [`EntryBuffer::write_table`].
     pub fn add_table(&mut self, buffer: &EntryBuffer, table: Option<NewTable>) {
         self.future_ids.add_all(&buffer.future_ids);
+        self.post_dated_ids.add_all(&buffer.post_dated_ids);
         self.tree.root.extend(table.map(NewTable::keep_table));
     }
 }
@@ -184,7 +192,11 @@ impl ManifestFiles {
     /// Also returns the latest valid copy.
     pub fn open(directory: &Directory) -> Result<(Self, Option<Manifest<Descriptor>>)> {
         let (mut copies, _) = directory.read_copies(COPY_NAMES, |_, bytes| {
-            decode_with_trailer::<Manifest<Descriptor>, _>(bytes)
+            let mut copy = decode_with_trailer::<Manifest<Descriptor>, _>(bytes)?;
+            // Every post-dated id was ahead of the chain, which earlier releases recorded.
+            copy.body.post_dated_ids =
+                decode_version_5_trailer(bytes).unwrap_or_else(|| copy.body.future_ids.clone());
+            Some(copy)
         })?;
         // Beside a copy of a later version, the other is damaged or belongs to an incomplete save.
         let ranks = (copies.each_ref())
@@ -231,7 +243,8 @@ impl ManifestFiles {
         if self.saved_sequence != Some(manifest.sequence) {
             let Ok(stored) =
                 manifest.convert_tables(|table| Ok::<_, Infallible>(table.descriptor.clone()));
-            let bytes = encode_with_trailer(&stored, &None::<()>);
+            let mut bytes = encode_with_trailer(&stored, &None::<()>);
+            append_version_5_trailer(&mut bytes, &stored.post_dated_ids);
             for _ in COPY_NAMES {
                 let file = self
                     .directory

@@ -26,7 +26,7 @@ pub(super) struct Bounds {
     pub positions: Interval,
     /// The slots whose key lists have the entries.
     pub slots: Interval,
-    /// No UUIDv7 has a later time, except those that [`super::buffer::FutureIds`] covers.
+    /// No UUIDv7 has a later time, except those that [`super::buffer::EntryBuffer::future_ids`] covers.
     pub latest_id_time_ms: u64,
 }
 

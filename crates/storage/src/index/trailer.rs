@@ -1,5 +1,4 @@
-//! Versions 3 and 4 of the manifest and of the summary: each adds a trailer to the previous version.
-//! Version 5 adds one to the summary alone.
+//! Versions 3 to 5 of the manifest and of the summary: each adds a trailer to the previous version.
 //!
 //! An earlier release reads a later trailer as padding and does not write it. So a rollback opens
 //! these files, and the next upgrade detects that it has written them.

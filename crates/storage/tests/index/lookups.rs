@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use delmora_storage::{DiskFileSystem, DiskIndex, IndexOptions};
-use delmora_types::{Slot, TransferIndex, TransferKey};
+use delmora_types::{MemberId, Slot, TransferIndex, TransferKey};
 
 use crate::model::{Chain, Disks, WINDOW_MS, build_key, build_tip, get_time_ms, open_index};
+use crate::upgrade::append_trailer;
 
 /// The default proportions at about a thousandth of the size. Filters for 100,000 entries do not fit.
 pub const MEDIUM: IndexOptions = IndexOptions {
@@ -120,6 +121,32 @@ fn time_ordered_ids_need_no_read_even_if_another_member_sends_future_ids() {
     assert_eq!(count_reads(&index, build_new_keys(0)), 0);
     assert!(count_reads(&index, build_new_keys(1)) >= 100);
     chain.check_entries(&index).unwrap();
+}
+
+#[test]
+fn post_dated_ids_are_recorded_across_a_restart_and_an_upgrade() {
+    let disks = Disks::new(1, false);
+    let (mut chain, index) = disks.build_index(0);
+    chain.last_permanent_slot = 0;
+    let [early_ms, post_dated_ms] =
+        [WINDOW_MS, 9 * WINDOW_MS].map(|lead_ms| get_time_ms(1) + lead_ms);
+    chain.push_slot([
+        build_key(0, 0, Some(early_ms)),
+        build_key(1, 1, Some(post_dated_ms)),
+    ]);
+    chain.catch_up(&index).unwrap();
+    let list_times = |index: &DiskIndex| Vec::from_iter(index.get_post_dated_times_ms());
+    let expected = [(MemberId(0), early_ms), (MemberId(1), post_dated_ms)];
+    assert_eq!(list_times(&index), expected[1..]);
+    (0..100).for_each(|_| chain.push_slot([]));
+    chain.catch_up(&index).unwrap();
+    drop(index);
+    assert_eq!(list_times(&disks.open_index()), expected[1..]);
+    // Release 0.4.0 recorded every id that was ahead of the chain.
+    for name in ["v2-0.manifest", "v2-1.manifest"] {
+        append_trailer(&disks.local, name, 2, &[4]);
+    }
+    assert_eq!(list_times(&disks.open_index()), expected);
 }
 
 #[test]
