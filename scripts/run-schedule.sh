@@ -57,8 +57,8 @@ parse_item() {
       --harness=*) harness=${option#*=} ;;
       --env=*=*) environment+=("${option#*=}") ;;
       --warmup=*) timing_flags+=("$option") ;;
-      --set=* | --backup-views=* | --vote-routing=* | --batch-routing=* | --prefilled-ids=*) network_flags+=("$option") ;;
-      --rate=* | --banks=* | --transfer-bytes=* | --signing=* | --home-validator=* | --random-ids) load_flags+=("$option") ;;
+      --set=* | --max-block-bytes=* | --backup-views=* | --vote-routing=* | --batch-routing=* | --prefilled-ids=*) network_flags+=("$option") ;;
+      --rate=* | --validity-ms=* | --banks=* | --transfer-bytes=* | --signing=* | --home-validator=* | --random-ids) load_flags+=("$option") ;;
       *) fail "$name: unknown option $option" ;;
     esac
   done
@@ -134,7 +134,7 @@ clean_up_run() {
 }
 
 perform_run() {
-  local command start_offset_ms end_offset_ms senders receivers kind pid pids=() cores
+  local command start_offset_ms end_offset_ms senders receivers kind pid pids=() cores core_count
   trap clean_up_run EXIT
   (($(get_time_ms) + MIN_SETUP_MS < load_start_ms)) || fail "too late for the load at $(format_time "$load_start_ms")"
   {
@@ -154,7 +154,9 @@ perform_run() {
         "$work_directory/data/validator-$validator" || fail "the prefill failed, or took longer than --setup"
       echo "the prefill ended $(get_seconds_until "$load_start_ms") s before the load"
     fi
-    cores=$(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }' | tail -n 2 | paste -sd,)
+    core_count=$(list_plan_values cores_per_validator)
+    ((core_count > 0)) || core_count=2
+    cores=$(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }' | tail -n "$core_count" | paste -sd,)
     command=(taskset -c "$cores" "$harness" testbed run --validator "$validator")
     [[ $harness == "$binary" ]] || command+=(--executable "$binary")
   else

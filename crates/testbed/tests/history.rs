@@ -370,6 +370,7 @@ fn build_surge_history() -> History {
         start_ms: 2000,
         end_ms: 4000,
         factor: 3.0,
+        banks: None,
     };
     let mut history = merge_records(build_records_with_surges(vec![surge]));
     for completion in &mut history.shards[0].completions {

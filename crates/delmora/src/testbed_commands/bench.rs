@@ -18,6 +18,9 @@ pub struct Arguments {
     /// Number of validators.
     #[arg(long, value_name = "N")]
     validators: Option<usize>,
+    /// Pin each validator to this many cores of its own, and the load to the rest; 0 shares all cores.
+    #[arg(long, value_name = "COUNT")]
+    cores_per_validator: Option<usize>,
     /// The region that fails, in scenarios with a fault_region.
     #[arg(long, value_name = "REGION")]
     fault_region: Option<String>,
@@ -39,6 +42,9 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let mut scenario = Scenario::load_by_name(&arguments.scenario)?;
     scenario.validators = arguments.validators.unwrap_or(scenario.validators);
+    scenario.cores_per_validator = arguments
+        .cores_per_validator
+        .unwrap_or(scenario.cores_per_validator);
     arguments.load.apply_overrides(&mut scenario);
     arguments.network.apply_overrides(&mut scenario)?;
     if let Some(region) = &arguments.fault_region {

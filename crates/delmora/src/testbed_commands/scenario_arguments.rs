@@ -43,6 +43,9 @@ pub struct LoadOverrides {
     /// Wire size of every transfer.
     #[arg(long, value_name = "BYTES")]
     transfer_bytes: Option<usize>,
+    /// Milliseconds from a transfer's arrival to its deadline.
+    #[arg(long, value_name = "MS")]
+    validity_ms: Option<u64>,
     /// Use random transfer ids, even if the scenario asks for UUIDv7.
     #[arg(long)]
     random_ids: bool,
@@ -66,6 +69,7 @@ impl LoadOverrides {
         load.transfer_bytes = self
             .transfer_bytes
             .map_or(load.transfer_bytes, TransferSizes::from_constant);
+        load.validity_ms = self.validity_ms.or(load.validity_ms);
         load.home_validator = self.home_validator.or(load.home_validator);
         load.signing = match self.signing.as_deref() {
             Some("single") => Signing::Single,
@@ -90,6 +94,9 @@ pub struct NetworkOverrides {
     /// Leader views between the fast path and the coin views.
     #[arg(long, value_name = "B")]
     backup_views: Option<u32>,
+    /// Size limit of a block.
+    #[arg(long, value_name = "BYTES")]
+    max_block_bytes: Option<usize>,
     /// How votes travel.
     #[arg(long, value_parser = ["collectors", "all-to-all"])]
     vote_routing: Option<String>,
@@ -108,6 +115,8 @@ impl NetworkOverrides {
     pub fn apply_overrides(&self, scenario: &mut Scenario) -> Result<()> {
         scenario.prefilled_ids = self.prefilled_ids.unwrap_or(scenario.prefilled_ids);
         scenario.parameters.backup_views = self.backup_views.or(scenario.parameters.backup_views);
+        scenario.parameters.max_block_bytes =
+            self.max_block_bytes.or(scenario.parameters.max_block_bytes);
         for (key, value) in [
             ("vote_routing", &self.vote_routing),
             ("batch_routing", &self.batch_routing),

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use delmora_types::{print_diagnostic, print_line};
 use nix::sys::signal::Signal;
 
+use super::confinement::confine_validators;
 use super::injector::FaultInjector;
 use super::supervisor::Supervisor;
 use crate::StopSignal;
@@ -49,6 +50,8 @@ pub async fn run_host(options: HostOptions, stop: StopSignal) -> Result<()> {
     let network = deployment.summarize_network();
     let scenario = Scenario {
         validators: network.validator_regions.len(),
+        // The caller pins this process, whose affinity its validators inherit.
+        cores_per_validator: 0,
         ..options.scenario.clone()
     };
     let schedule = scenario.build_fault_schedule()?;
@@ -87,8 +90,14 @@ pub async fn run_host(options: HostOptions, stop: StopSignal) -> Result<()> {
     let validators = validators | &successors.collect();
     let apis = ValidatorApi::create_clients(&deployment, validators.iter().copied())?;
     let recorder = Recorder::create_file(record_file, &network)?;
-    let mut processes =
-        ProcessSet::start_validators(&options.executable, directory, validators.iter().copied())?;
+    let confinements =
+        confine_validators(&scenario, &schedule, &Vec::from_iter(validators.clone()))?;
+    let mut processes = ProcessSet::start_validators(
+        &options.executable,
+        directory,
+        validators.iter().copied(),
+        &confinements,
+    )?;
     let load_end = async {
         sleep_until_unix_time(start_time_ms + scenario.get_drain_end_ms(&schedule)).await;
         Ok(())

@@ -189,6 +189,12 @@ impl<'a> FaultInjector<'a> {
             {
                 process.start_process()?;
             }
+            process.set_sync_delay_ms(
+                effects
+                    .iter()
+                    .map(|effect| effect.get_sync_delay_ms())
+                    .sum(),
+            );
             process.set_slowdown(effects.into_iter().map(Effect::get_slowdown).product())?;
         }
         self.links

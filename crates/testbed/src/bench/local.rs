@@ -7,6 +7,7 @@ use delmora_types::print_diagnostic;
 use nix::sys::signal::Signal;
 use rayon::prelude::*;
 
+use super::confinement::confine_validators;
 use super::injector::FaultInjector;
 use super::prefill_index;
 use super::supervisor::Supervisor;
@@ -141,17 +142,22 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
         work_directory.get_path().display(),
         options.seed
     );
+    let joining_count = scenario.list_replacements()?.len();
+    let validators = Vec::from_iter(0..scenario.validators + joining_count);
+    let peak_rate = scenario.load.rate * Surge::find_max_factor(&scenario.list_surges());
     let mut network = LocalNetwork::start_network(&NetworkOptions {
         executable: options.executable.clone(),
         directory: work_directory.get_path().to_owned(),
         validator_count: scenario.validators,
-        joining_count: scenario.list_replacements()?.len(),
+        joining_count,
         member_count: scenario.get_member_count(),
         parameters: scenario.get_chain_parameters(),
         validator_config: scenario.validator_config.clone(),
         base_port: None,
         has_delays: true,
         has_tls: true,
+        peak_bytes_per_second: peak_rate * scenario.load.transfer_bytes.mean as f64,
+        confinements: confine_validators(scenario, &schedule, &validators)?,
         seed: options.seed,
     })?;
     let record_file = output_directory.join(RECORD_FILE);

@@ -1,5 +1,6 @@
 //! Runs a scenario: `delmora bench` on this machine, or `delmora testbed run` on each of many.
 
+mod confinement;
 mod host;
 mod injector;
 mod local;

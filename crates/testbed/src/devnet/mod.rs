@@ -206,6 +206,8 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         base_port: options.base_port,
         has_delays: options.has_delays,
         has_tls: false,
+        peak_bytes_per_second: 0.0,
+        confinements: Default::default(),
         seed: rand::random(),
     })?;
     let result = stop

@@ -8,7 +8,7 @@ use anyhow::Result;
 use delmora_types::{Hash, SecretKey};
 use rayon::prelude::*;
 
-use crate::workload::{Arrival, GeneratedTransfer, LoadPlan, Signing, build_transfer};
+use crate::workload::{Arrival, GeneratedTransfer, LoadPlan, Signing, Surge, build_transfer};
 
 const CHUNK_US: u64 = 100_000;
 /// Two seconds of transfers are signed ahead: 32 MB at 80,000 a second.
@@ -35,11 +35,7 @@ pub(super) fn start_signer(
         Signing::Single => SIGNATURES_PER_THREAD_SECOND,
         Signing::Bundle => BODIES_PER_THREAD_SECOND,
     };
-    let max_factor = plan
-        .surges
-        .iter()
-        .map(|surge| surge.factor)
-        .fold(1.0, f64::max);
+    let max_factor = Surge::find_max_factor(&plan.surges);
     let thread_count = 1 + (rate * max_factor / thread_rate) as usize;
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count.min(std::thread::available_parallelism()?.get()))

@@ -18,6 +18,8 @@ use crate::scenario::{Effect, ScheduledFault};
 const CONNECTIONS_PER_PAIR: usize = 3;
 /// A bank connects to its active validator and to its standbys.
 const CONNECTIONS_PER_BANK: usize = 4;
+/// The proxy starts workers by the number of connections, so few busy ones count as many of this rate.
+const BYTES_PER_CONNECTION_SECOND: f64 = 60_000.0;
 const PARTS_PER_MILLION: f64 = 1e6;
 
 /// The state of one direction of a link.
@@ -115,11 +117,16 @@ impl Links {
         peers: &[SocketAddr],
         apis: &[SocketAddr],
         bank_count: u32,
+        peak_bytes_per_second: f64,
         seed: u64,
     ) -> Result<Self> {
         let validator_count = peers.len();
         let node_count = validator_count + REGIONS.len();
         let targets = peers.iter().enumerate().chain(apis.iter().enumerate());
+        let connection_count = CONNECTIONS_PER_PAIR * validator_count * (validator_count - 1) / 2
+            + CONNECTIONS_PER_BANK * bank_count as usize;
+        let equivalent_count =
+            peak_bytes_per_second * validator_count as f64 / BYTES_PER_CONNECTION_SECOND;
         let proxy = LinkProxy::start(&ProxyConfig {
             node_count,
             destinations: targets
@@ -129,8 +136,7 @@ impl Links {
                     default_source: None,
                 })
                 .collect(),
-            connection_count: CONNECTIONS_PER_PAIR * validator_count * (validator_count - 1) / 2
-                + CONNECTIONS_PER_BANK * bank_count as usize,
+            connection_count: connection_count.max(equivalent_count as usize),
             worker_command: Some(vec![executable.into(), "link-proxy".into()]),
             seed,
         })

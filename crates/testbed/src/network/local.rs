@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 
 use super::links::Links;
 use super::ports::PortReservation;
-use super::process::{POLL_INTERVAL, ProcessSet};
+use super::process::{Confinements, POLL_INTERVAL, ProcessSet};
 use crate::clock::get_unix_time_ms;
 use crate::deployment::{
     Addresses, ApiAddress, ChainParameters, DATA_DIRECTORY, Deployment, GENESIS_FILE, Identities,
@@ -37,6 +37,9 @@ pub(crate) struct NetworkOptions {
     pub base_port: Option<u16>,
     pub has_delays: bool,
     pub has_tls: bool,
+    /// The highest offered bytes a second, which sizes the link proxy.
+    pub peak_bytes_per_second: f64,
+    pub confinements: Confinements,
     pub seed: u64,
 }
 
@@ -109,7 +112,14 @@ impl LocalNetwork {
         let links = options
             .has_delays
             .then(|| {
-                Links::start_proxy(executable, peers, apis, options.member_count, options.seed)
+                Links::start_proxy(
+                    executable,
+                    peers,
+                    apis,
+                    options.member_count,
+                    options.peak_bytes_per_second,
+                    options.seed,
+                )
             })
             .transpose()?;
         let is_new = !directory.join(GENESIS_FILE).exists();
@@ -157,7 +167,12 @@ impl LocalNetwork {
 
         let deployment = Deployment::load_directory(directory)?;
         Ok(Self {
-            processes: ProcessSet::start_validators(executable, directory, 0..validator_count)?,
+            processes: ProcessSet::start_validators(
+                executable,
+                directory,
+                0..validator_count,
+                &options.confinements,
+            )?,
             apis: ValidatorApi::create_clients(&deployment, 0..validator_count)?,
             deployment,
             links,

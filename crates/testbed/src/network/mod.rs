@@ -1,11 +1,14 @@
 //! Validators on this machine: one process for each, and optionally emulated links.
 
+pub(crate) mod affinity;
 mod links;
 mod local;
 mod ports;
 mod process;
+mod sync_delay;
 mod throttle;
 
+pub(crate) use affinity::CoreAssignment;
 pub(crate) use links::Links;
 pub(crate) use local::{LocalNetwork, NetworkOptions};
-pub(crate) use process::{ProcessSet, ResourceHandle};
+pub(crate) use process::{Confinement, Confinements, ProcessSet, ResourceHandle};

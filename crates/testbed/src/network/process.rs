@@ -13,6 +13,8 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::affinity::pin_thread;
+use super::sync_delay::SyncDelay;
 use super::throttle::Throttle;
 use crate::deployment::{get_config_file, get_validator_directory, read_data_directory};
 
@@ -41,13 +43,27 @@ impl ResourceHandle {
     }
 }
 
+/// What a validator's process is subject to from each start on.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Confinement {
+    /// Its affinity, if it does not inherit this process's.
+    pub cores: Option<Vec<usize>>,
+    /// Whether [`ValidatorProcess::set_sync_delay_ms`] has an effect.
+    pub has_sync_delay: bool,
+}
+
+/// By validator index.
+pub(crate) type Confinements = BTreeMap<usize, Confinement>;
+
 /// A validator that may be running. Dropping it kills the process.
 pub(crate) struct ValidatorProcess {
     /// The argument vector that starts it.
     pub command: Vec<PathBuf>,
     pub resources: ResourceHandle,
     pub log_file: PathBuf,
+    confinement: Confinement,
     child: Option<Child>,
+    sync_delay: Option<SyncDelay>,
     throttle: Option<Throttle>,
 }
 
@@ -71,8 +87,20 @@ fn bind_to_parent(command: &mut Command) {
     unsafe { command.pre_exec(set_death_signal) };
 }
 
+/// Sets the child's affinity before it sizes its thread pools.
+#[expect(unsafe_code, reason = "the affinity is set between fork and exec")]
+fn pin_child(command: &mut Command, cores: Vec<usize>) {
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe { command.pre_exec(move || Ok(pin_thread(0, &cores)?)) };
+}
+
 impl ValidatorProcess {
-    fn load_config(executable: &Path, directory: &Path, index: usize) -> Result<Self> {
+    fn load_config(
+        executable: &Path,
+        directory: &Path,
+        index: usize,
+        confinement: Confinement,
+    ) -> Result<Self> {
         let validator_directory = get_validator_directory(directory, index);
         let config_file = get_config_file(directory, index);
         let data_directory = read_data_directory(directory, index)?;
@@ -88,7 +116,9 @@ impl ValidatorProcess {
                 pid: Arc::default(),
             },
             log_file: validator_directory.join("validator.log"),
+            confinement,
             child: None,
+            sync_delay: None,
             throttle: None,
         })
     }
@@ -113,11 +143,16 @@ impl ValidatorProcess {
         command.process_group(0);
         #[cfg(target_os = "linux")]
         bind_to_parent(&mut command);
-        self.child = Some(
-            command
-                .spawn()
-                .with_context(|| format!("cannot start {:?}", self.command))?,
-        );
+        if let Some(cores) = &self.confinement.cores {
+            pin_child(&mut command, cores.clone());
+        }
+        let result = if self.confinement.has_sync_delay {
+            SyncDelay::spawn_process(command).map(|(child, delay)| (Some(child), Some(delay)))
+        } else {
+            command.spawn().map(|child| (Some(child), None))
+        };
+        (self.child, self.sync_delay) =
+            result.with_context(|| format!("cannot start {:?}", self.command))?;
         self.resources
             .pid
             .store(self.get_pid().unwrap_or(0), Relaxed);
@@ -149,6 +184,13 @@ impl ValidatorProcess {
         Ok(())
     }
 
+    /// Makes each sync of the running process take `delay_ms` longer.
+    pub fn set_sync_delay_ms(&self, delay_ms: u64) {
+        if let Some(delay) = &self.sync_delay {
+            delay.set_delay_ms(delay_ms);
+        }
+    }
+
     /// Reaps the process if it has exited, and returns its exit status and the end of its log.
     fn poll_exit(&mut self) -> Option<String> {
         let status = self.child.as_mut()?.try_wait().ok()??;
@@ -172,6 +214,7 @@ impl ValidatorProcess {
             let _ = child.kill();
             let _ = child.wait();
         }
+        self.sync_delay = None;
     }
 }
 
@@ -190,9 +233,12 @@ impl ProcessSet {
         executable: &Path,
         directory: &Path,
         validators: impl IntoIterator<Item = usize>,
+        confinements: &Confinements,
     ) -> Result<Self> {
         let start_validator = |index| {
-            let mut process = ValidatorProcess::load_config(executable, directory, index)?;
+            let confinement = confinements.get(&index).cloned().unwrap_or_default();
+            let mut process =
+                ValidatorProcess::load_config(executable, directory, index, confinement)?;
             process.start_process()?;
             Ok((index, process))
         };

@@ -53,7 +53,10 @@ pub(super) struct LatencyTable {
     timings: Vec<TransferTiming>,
     /// Transfers that their client's full queue refused.
     pub refused_count: u64,
+    /// The unfinished transfers that are verified to have expired.
     pub expired_count: u64,
+    /// The longest time from an arrival to its first proved result, an expiry included.
+    pub max_result_latency_ms: f64,
 }
 
 impl LatencyTable {
@@ -91,30 +94,55 @@ impl LatencyTable {
         table
     }
 
-    fn add_bank(&mut self, arrivals_us: &[u64], completions: &[&Completion]) {
-        let offset = self.timings.len();
-        self.timings
-            .extend(arrivals_us.iter().map(|arrival_us| TransferTiming {
-                arrival_ms: (arrival_us / 1000) as u32,
-                latency: UNFINISHED,
-            }));
-        for completion in completions {
-            match completion.verdict {
-                Verdict::Finalized(_) | Verdict::Conflict => {
-                    let sequences = completion.get_sequences().map(|sequence| sequence as usize);
-                    for sequence in sequences.take_while(|&sequence| sequence < arrivals_us.len()) {
-                        let completion_us = completion.elapsed_ms.saturating_mul(1000);
-                        let latency_us = completion_us.saturating_sub(arrivals_us[sequence]);
-                        self.timings[offset + sequence].latency =
-                            u32::try_from(latency_us.div_ceil(100)).unwrap_or(UNFINISHED);
-                    }
+    /// Returns the regular bank with the highest p99 over its arrivals from `from_ms` on, and that p99.
+    pub fn find_worst_bank(history: &History, from_ms: u64) -> Option<(u32, f64)> {
+        let mut p99s_ms = Vec::new();
+        for shard in &history.shards {
+            let mut completions = Completion::group_by_bank(&shard.completions);
+            for (bank, times_us) in shard.plan.iter_schedules() {
+                let mut table = Self::default();
+                table.add_bank(
+                    &Vec::from_iter(times_us),
+                    &completions.remove(&bank).unwrap_or_default(),
+                );
+                let p99_ms = table.compute_percentiles(from_ms..u64::MAX).p99_ms;
+                if !p99_ms.is_nan() && !shard.plan.workload.is_bulk_bank(bank) {
+                    p99s_ms.push((bank, p99_ms));
                 }
-                Verdict::Refused => self.refused_count += u64::from(completion.transfer_count),
-                Verdict::Expired | Verdict::IdExpired => {
-                    self.expired_count += u64::from(completion.transfer_count)
-                }
-                Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {}
             }
+        }
+        (p99s_ms.into_iter()).max_by(|first, second| first.1.total_cmp(&second.1))
+    }
+
+    fn add_bank(&mut self, arrivals_us: &[u64], completions: &[&Completion]) {
+        // Several clients may answer for one transfer, and each answer has a completion.
+        let mut latencies = vec![[UNFINISHED; 2]; arrivals_us.len()];
+        for completion in completions {
+            let kind = match completion.verdict {
+                Verdict::Finalized(_) | Verdict::Conflict => 0,
+                Verdict::Expired | Verdict::IdExpired => 1,
+                Verdict::Refused => {
+                    self.refused_count += u64::from(completion.transfer_count);
+                    continue;
+                }
+                Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => continue,
+            };
+            let sequences = completion.get_sequences().map(|sequence| sequence as usize);
+            for sequence in sequences.take_while(|&sequence| sequence < arrivals_us.len()) {
+                let completion_us = completion.elapsed_ms.saturating_mul(1000);
+                let latency_us = completion_us.saturating_sub(arrivals_us[sequence]);
+                let latency = u32::try_from(latency_us.div_ceil(100)).unwrap_or(UNFINISHED);
+                latencies[sequence][kind] = latencies[sequence][kind].min(latency);
+            }
+        }
+        for (arrival_us, [latency, expiry_latency]) in arrivals_us.iter().zip(latencies) {
+            self.expired_count += u64::from(latency == UNFINISHED && expiry_latency != UNFINISHED);
+            self.max_result_latency_ms =
+                (self.max_result_latency_ms).max(convert_to_ms(latency.min(expiry_latency)));
+            self.timings.push(TransferTiming {
+                arrival_ms: (arrival_us / 1000) as u32,
+                latency,
+            });
         }
     }
 
@@ -234,6 +262,22 @@ mod tests {
         assert_eq!(table.compute_percentiles(0..3000).max_ms, 300.0);
         assert_eq!(table.count_unfinished(), 1);
         assert_eq!(table.count_completions(&(1000..4000)), 2);
+    }
+
+    #[test]
+    fn a_transfer_with_several_answers_expires_once() {
+        let answers = [(Verdict::Expired, 7500), (Verdict::IdExpired, 9000)];
+        let completions = answers.map(|(verdict, elapsed_ms)| Completion {
+            bank: 0,
+            first_sequence: 0,
+            transfer_count: 2,
+            verdict,
+            elapsed_ms,
+        });
+        let mut table = LatencyTable::default();
+        table.add_bank(&[100_000, 200_000], &Vec::from_iter(&completions));
+        assert_eq!((table.expired_count, table.count_unfinished()), (2, 2));
+        assert_eq!(table.max_result_latency_ms, 7400.0);
     }
 
     #[test]

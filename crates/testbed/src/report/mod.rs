@@ -2,6 +2,7 @@
 
 mod chain;
 mod changes;
+mod cpu;
 mod latency;
 mod recovery;
 mod resources;
@@ -11,6 +12,7 @@ mod text;
 
 pub use chain::{ChainFigures, SlotPoint, SlotsByPath};
 pub use changes::ChangeFigures;
+pub use cpu::{CpuFigures, ValidatorCpu};
 pub use latency::Percentiles;
 pub use recovery::{FaultFigures, Recovery};
 pub use resources::{Footprint, Rate, ResourceFigures, StageLatency};

@@ -70,18 +70,14 @@ fn find_max(values: &[f64]) -> f64 {
 }
 
 /// Spreads each increment between two samples evenly over the seconds of `window_ms` that it covers.
-fn compute_rate(
-    history: &History,
+fn list_second_rates<'a>(
+    samples: impl IntoIterator<Item = &'a Vec<Sample>>,
     window_ms: &Range<u64>,
     get_counter: fn(&Sample) -> u64,
-) -> Rate {
+) -> Vec<f64> {
     let second_count = ((window_ms.end - window_ms.start) / 1000).max(1);
     let mut rates = vec![0.0; second_count as usize];
-    for pair in history
-        .samples
-        .values()
-        .flat_map(|samples| samples.windows(2))
-    {
+    for pair in samples.into_iter().flat_map(|samples| samples.windows(2)) {
         let (earlier, later) = (&pair[0], &pair[1]);
         let is_restarted =
             later.cpu_ms < earlier.cpu_ms || get_counter(later) < get_counter(earlier);
@@ -101,6 +97,28 @@ fn compute_rate(
             rates[second as usize] += increment as f64 * overlap_ms as f64 / interval_ms as f64;
         }
     }
+    rates
+}
+
+/// Returns the mean CPU use of each sampled validator.
+pub(super) fn list_validator_cores(
+    history: &History,
+    window_ms: &Range<u64>,
+) -> BTreeMap<usize, f64> {
+    let compute_cores = |(&validator, samples)| {
+        let rates = list_second_rates([samples], window_ms, |sample| sample.cpu_ms);
+        (validator, compute_mean(&rates) / 1e3)
+    };
+    history.samples.iter().map(compute_cores).collect()
+}
+
+fn compute_rate(
+    history: &History,
+    window_ms: &Range<u64>,
+    get_counter: fn(&Sample) -> u64,
+) -> Rate {
+    let rates = list_second_rates(history.samples.values(), window_ms, get_counter);
+    let second_count = rates.len() as u64;
     let onsets = history
         .faults
         .iter()

@@ -9,9 +9,10 @@ use serde::Serialize;
 
 use super::chain::{ChainFigures, Timeline};
 use super::changes::ChangeFigures;
+use super::cpu::CpuFigures;
 use super::latency::{LatencyTable, Percentiles};
 use super::recovery::{FaultAnalysis, FaultFigures};
-use super::resources::{Footprint, ResourceFigures};
+use super::resources::{Footprint, ResourceFigures, list_validator_cores};
 use super::surges::SurgeFigures;
 use crate::history::{Completion, GeneratorStatistics, History, Violation};
 use crate::workload::LoadPlan;
@@ -21,6 +22,8 @@ const WINDOW_MS: u64 = 5000;
 const SERIES_STEP_MS: u64 = 250;
 /// The part of a fault's onset that `latency_p99_after_onset_ms` excludes.
 const ONSET_MS: u64 = 2000;
+/// The same for `worst_bank`.
+const WORST_BANK_ONSET_MS: u64 = 5000;
 const MAX_LISTED_VIOLATIONS: usize = 50;
 
 /// Latency of the transfers that arrived in one interval.
@@ -80,6 +83,8 @@ pub struct LoadFigures {
     pub unfinished_transfers: u64,
     /// The unfinished transfers that are verified to have expired.
     pub expired_transfers: u64,
+    /// With `validity_ms`, the longest time from a deadline to the transfer's proved result. Negative if all came earlier.
+    pub latest_result_after_deadline_ms: Option<f64>,
     /// p99 of the banks of `shared_home`.
     pub shared_home_p99_ms: Option<f64>,
     /// With `follow_statements`, the latency until the creditor's verified statement lists a transfer.
@@ -115,6 +120,10 @@ pub struct Report {
     pub longest_stall_with_quorum_ms: Option<u64>,
     /// p99 of the transfers that arrived 2 s or more after the first fault's onset.
     pub latency_p99_after_onset_ms: Option<f64>,
+    /// The bank with the highest p99 from 5 s after the first fault's onset, and that p99.
+    pub worst_bank_p99_ms: Option<(u32, f64)>,
+    /// The CPU time of a transfer.
+    pub cpu: Option<CpuFigures>,
     /// Percentage of the link proxy's deliveries that were late. A high value means that the machine was saturated.
     pub proxy_late_percent: Option<f64>,
     /// Bytes of catch-up traffic for each byte of the blocks that validators missed in healed outages.
@@ -214,6 +223,8 @@ impl LoadFigures {
             offered_transfers: latencies.get_transfer_count(),
             unfinished_transfers: latencies.count_unfinished(),
             expired_transfers: latencies.expired_count,
+            latest_result_after_deadline_ms: (plan.workload.validity_ms)
+                .map(|validity_ms| latencies.max_result_latency_ms - validity_ms as f64),
             shared_home_p99_ms: plan.workload.shared_home.map(|_| {
                 let table = LatencyTable::build_table(history, |bank| {
                     plan.workload.find_shared_home(bank).is_some()
@@ -295,6 +306,10 @@ impl Report {
                     &(start_ms..window_ms.end.min(start_ms + period_ms)),
                 ),
             });
+        let load = LoadFigures::compute_figures(history, plan, &latencies);
+        let skip_onset = |onset_ms: u64, skipped_ms| {
+            onset_ms.saturating_add(skipped_ms).max(window_ms.start) - plan.start_time_ms
+        };
         Ok(Self {
             validators: history.network.validator_regions.len(),
             observed_validators: history.streams.len(),
@@ -307,10 +322,18 @@ impl Report {
                 &history.list_quorum_losses(),
             ),
             latency_p99_after_onset_ms: first_onset_ms.map(|onset_ms| {
-                let from_ms =
-                    onset_ms.saturating_add(ONSET_MS).max(window_ms.start) - plan.start_time_ms;
+                let from_ms = skip_onset(onset_ms, ONSET_MS);
                 latencies.compute_percentiles(from_ms..u64::MAX).p99_ms
             }),
+            worst_bank_p99_ms: first_onset_ms.and_then(|onset_ms| {
+                LatencyTable::find_worst_bank(history, skip_onset(onset_ms, WORST_BANK_ONSET_MS))
+            }),
+            cpu: CpuFigures::compute_figures(
+                history,
+                &plan.workload,
+                &list_validator_cores(history, &window_ms),
+                load.finalized_per_second,
+            ),
             proxy_late_percent: history.proxy_late_percent,
             block_copies_fetched: analysis.compute_block_copies(),
             periods: periods.collect(),
@@ -322,7 +345,7 @@ impl Report {
                 .collect(),
             chain: ChainFigures::compute_figures(history, &timeline, &window_ms),
             resources: ResourceFigures::compute_figures(history, &window_ms),
-            load: LoadFigures::compute_figures(history, plan, &latencies),
+            load,
         })
     }
 }

@@ -18,6 +18,10 @@ pub struct SurgeFigures {
     pub offered_per_second: f64,
     /// Receipts verified per second during it.
     pub goodput_per_second: f64,
+    /// p99 of the transfers that arrived during it.
+    pub p99_ms: f64,
+    /// If only the largest banks surge: the same for all other banks.
+    pub other_banks_p99_ms: Option<f64>,
     /// p99 of the transfers that the smallest tenth of the banks sent during it.
     pub small_banks_p99_ms: f64,
     /// From its end until all earlier transfers had receipts and no pending transfer was older than 2 s.
@@ -50,7 +54,10 @@ impl SurgeFigures {
             .filter(|_| latencies.expired_count > 0)
             .map(|arrival_ms| arrival_ms as f64 + plan.validity_ms as f64);
         let compute_figures = |&Surge {
-                                   start_ms, end_ms, ..
+                                   start_ms,
+                                   end_ms,
+                                   banks,
+                                   ..
                                }: &Surge| {
             let length_s = (end_ms - start_ms) as f64 / 1e3;
             let cleared_ms = latencies.find_backlog_end_ms(end_ms);
@@ -63,12 +70,16 @@ impl SurgeFigures {
                             .p99_ms
                             <= normal_p99_ms
                     });
+            let percentiles = latencies.compute_percentiles(start_ms..end_ms);
             Self {
+                p99_ms: percentiles.p99_ms,
+                other_banks_p99_ms: banks.map(|count| {
+                    LatencyTable::build_table(history, |bank| (count..bank_count).contains(&bank))
+                        .compute_percentiles(start_ms..end_ms)
+                        .p99_ms
+                }),
                 start_s: (start_ms as f64 - plan.warmup_ms as f64) / 1e3,
-                offered_per_second: latencies
-                    .compute_percentiles(start_ms..end_ms)
-                    .transfer_count as f64
-                    / length_s,
+                offered_per_second: percentiles.transfer_count as f64 / length_s,
                 goodput_per_second: latencies.count_completions(&(start_ms..end_ms)) as f64
                     / length_s,
                 small_banks_p99_ms: small_latencies.compute_percentiles(start_ms..end_ms).p99_ms,

@@ -2,6 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
+use super::cpu::CpuFigures;
 use super::recovery::FaultFigures;
 use super::resources::{Rate, ResourceFigures};
 use super::summary::{LoadFigures, Period, Report};
@@ -64,6 +65,10 @@ impl Display for LoadFigures {
         if self.expired_transfers > 0 {
             write_row(formatter, "expired", self.expired_transfers)?;
         }
+        if let Some(delay_ms) = self.latest_result_after_deadline_ms {
+            let value = format!("{delay_ms:.0} ms after its deadline");
+            write_row(formatter, "latest proved result", value)?;
+        }
         if let Some(p99_ms) = self.shared_home_p99_ms {
             write_row(
                 formatter,
@@ -108,10 +113,13 @@ impl Display for LoadFigures {
 impl Display for SurgeFigures {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         let value = format!(
-            "{:.0}/s offered, goodput {:.0}/s, small banks' p99 {:.0} ms",
-            self.offered_per_second, self.goodput_per_second, self.small_banks_p99_ms
+            "{:.0}/s offered, goodput {:.0}/s, p99 {:.0} ms, small banks' p99 {:.0} ms",
+            self.offered_per_second, self.goodput_per_second, self.p99_ms, self.small_banks_p99_ms
         );
         write_row(formatter, &format!("surge at {:.1} s", self.start_s), value)?;
+        if let Some(p99_ms) = self.other_banks_p99_ms {
+            write_row(formatter, "  other banks' p99", format!("{p99_ms:.0} ms"))?;
+        }
         let value = match self.last_expiry_ms {
             Some(expiry_ms) => format!("last expiry {expiry_ms:.0} ms"),
             None => format!(
@@ -159,6 +167,26 @@ impl Display for FaultFigures {
             recovery.repeated_bytes_percent
         );
         write_row(formatter, "  backlog", value)
+    }
+}
+
+impl Display for CpuFigures {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        for (label, cpu) in [
+            ("busiest origin's CPU", self.busiest_origin),
+            ("median validator's CPU", self.median_validator),
+        ] {
+            let value = format!(
+                "{:.2} us a finalized transfer, {:.2} cores (validator {}, home of {:.0}% of the load)",
+                cpu.us_per_transfer, cpu.cores, cpu.validator, cpu.load_percent
+            );
+            write_row(formatter, label, value)?;
+        }
+        if let Some(time_us) = self.origin_us_per_own_transfer {
+            let value = format!("{time_us:.2} us an own transfer");
+            write_row(formatter, "origin's additional CPU", value)?;
+        }
+        Ok(())
     }
 }
 
@@ -240,6 +268,10 @@ impl Display for Report {
         if let Some(p99_ms) = self.latency_p99_after_onset_ms {
             write_row(formatter, "p99 from onset + 2 s", format!("{p99_ms:.0} ms"))?;
         }
+        if let Some((bank, p99_ms)) = self.worst_bank_p99_ms {
+            let value = format!("bank {bank}, p99 {p99_ms:.0} ms from onset + 5 s");
+            write_row(formatter, "worst bank", value)?;
+        }
         if let Some(stall_ms) = self.longest_stall_ms {
             write_row(formatter, "longest stall", format!("{stall_ms} ms"))?;
             if let Some(part_ms) = self
@@ -287,6 +319,7 @@ impl Display for Report {
                 join_periods(|period| period.footprint.max_rss_mb),
             )?;
         }
+        self.cpu.iter().try_for_each(|cpu| cpu.fmt(formatter))?;
         self.resources.fmt(formatter)?;
         if let Some(percent) = self.proxy_late_percent {
             write_row(

@@ -26,9 +26,16 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "full-blocks",
     "many-banks",
     "capacity",
+    "peak-day",
+    "peak-burst",
+    "peak-overload",
+    "peak-region-outage",
+    "peak-deadlines",
+    "ceiling",
     "region-outage",
     "max-faults",
     "gray-failure",
+    "slow-disks",
     "region-return",
     "retry-storm",
     "single-halt",
@@ -72,6 +79,8 @@ pub struct Scenario {
     pub drain_timeout_s: u64,
     /// Limit on each validator's resident memory and the page cache of its data directory together.
     pub memory_limit_mib: Option<u32>,
+    /// Each validator runs on this many cores of its own, if the machine has enough. 0 shares all cores.
+    pub cores_per_validator: usize,
     /// Synthetic ids in each validator's transfer index at the start.
     pub prefilled_ids: u64,
     /// The region that [`Scenario::set_fault_region`] replaces.
@@ -98,6 +107,7 @@ impl Default for Scenario {
             duration_s: 60,
             drain_timeout_s: 30,
             memory_limit_mib: None,
+            cores_per_validator: 0,
             prefilled_ids: 0,
             fault_region: None,
             load: Workload::default(),
@@ -171,9 +181,16 @@ impl Scenario {
     /// of permanent ids of the largest bank.
     pub fn get_chain_parameters(&self) -> ChainParameters {
         let surges = self.list_surges();
-        let extra_ms: f64 = surges.iter().map(Surge::get_extra_load_ms).sum();
+        let rates = self.load.list_bank_rates();
+        let extra_ms: f64 = (surges.iter())
+            .map(|surge| {
+                surge
+                    .restrict_to_bank(0, &rates[..rates.len() - 1])
+                    .get_extra_load_ms()
+            })
+            .sum();
         let load_s = (self.warmup_s + self.duration_s) as f64 + extra_ms / 1e3;
-        let max_rate = self.load.list_bank_rates().into_iter().fold(0.0, f64::max);
+        let max_rate = rates.into_iter().fold(0.0, f64::max);
         let quota = (2.0 * max_rate * load_s) as u64;
         let is_raised = self.load.id_format == IdFormat::Random && quota > IdLimits::DEFAULT.quota;
         ChainParameters {
@@ -277,10 +294,11 @@ mod tests {
     }
 
     #[test]
-    fn capacity_is_the_only_built_in_scenario_with_bundles() {
+    fn only_the_scenarios_of_throughput_have_bundles() {
         for (name, _) in BUILT_IN_SCENARIOS {
             let signing = Scenario::load_by_name(name).unwrap().load.signing;
-            assert_eq!(signing == Signing::Bundle, *name == "capacity", "{name}");
+            let expected = name.starts_with("peak-") || ["capacity", "ceiling"].contains(name);
+            assert_eq!(signing == Signing::Bundle, expected, "{name}");
         }
     }
 
@@ -290,6 +308,7 @@ mod tests {
             let mut scenario = Scenario::load_by_name(name).unwrap();
             scenario.duration_s = 2;
             assert!(scenario.build_fault_schedule().is_ok(), "{name}");
+            assert!(scenario.parameters.build_parameters(0).is_ok(), "{name}");
         }
     }
 
@@ -305,8 +324,8 @@ mod tests {
                 "within 8000 to 63000 ms",
             ),
             (
-                "at = '5s', duration = '2s', factor = 70",
-                "surges[1].factor is 70, expected 1 to 66.7",
+                "at = '5s', duration = '2s', factor = 270",
+                "surges[1].factor is 270, expected 1 to 266.7",
             ),
         ] {
             let text = format!(

@@ -65,6 +65,8 @@ pub enum Effect {
     Wipe,
     /// The process is this many times slower.
     Slowdown(f64),
+    /// Each `fsync` and `fdatasync` of the process takes this much longer.
+    SyncDelayMs(u64),
     /// Their links carry nothing in either direction.
     Cut,
     /// Their links carry nothing towards them.
@@ -87,7 +89,7 @@ impl Effect {
 
     /// Returns whether the fault acts on a process instead of on links.
     pub fn is_process_fault(self) -> bool {
-        self.is_process_outage() || matches!(self, Self::Slowdown(_))
+        self.is_process_outage() || matches!(self, Self::Slowdown(_) | Self::SyncDelayMs(_))
     }
 
     fn is_process_outage(self) -> bool {
@@ -100,6 +102,14 @@ impl Effect {
             Self::Freeze => f64::INFINITY,
             Self::Slowdown(factor) => factor,
             _ => 1.0,
+        }
+    }
+
+    /// Returns how much longer each sync takes during the fault.
+    pub fn get_sync_delay_ms(self) -> u64 {
+        match self {
+            Self::SyncDelayMs(delay_ms) => delay_ms,
+            _ => 0,
         }
     }
 
@@ -121,6 +131,10 @@ impl Effect {
             Self::DelayMs(delay_ms) => ensure!(
                 delay_ms <= MAX_DELAY_MS,
                 "delay_ms is {delay_ms}, expected at most {MAX_DELAY_MS}"
+            ),
+            Self::SyncDelayMs(delay_ms) => ensure!(
+                delay_ms <= MAX_DELAY_MS,
+                "sync_delay_ms is {delay_ms}, expected at most {MAX_DELAY_MS}"
             ),
             Self::LossPercent(percent) => ensure!(
                 (0.0..100.0).contains(&percent),
@@ -144,6 +158,7 @@ impl fmt::Display for Effect {
             Self::Restart => write!(formatter, "restart"),
             Self::Wipe => write!(formatter, "wipe"),
             Self::Slowdown(factor) => write!(formatter, "{factor}x slowdown"),
+            Self::SyncDelayMs(delay_ms) => write!(formatter, "{delay_ms} ms sync delay"),
             Self::Cut => write!(formatter, "cut"),
             Self::CutInbound => write!(formatter, "inbound cut"),
             Self::CutOutbound => write!(formatter, "outbound cut"),

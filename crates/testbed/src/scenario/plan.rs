@@ -39,6 +39,7 @@ impl Scenario {
         let schedule = self.build_fault_schedule()?;
         let mut lines = vec![
             format!("prefilled_ids {}", self.prefilled_ids),
+            format!("cores_per_validator {}", self.cores_per_validator),
             format!("warmup_ms {}", self.warmup_s * 1000),
             format!("duration_ms {}", self.duration_s * 1000),
             format!("drain_end_ms {}", self.get_drain_end_ms(&schedule)),
@@ -61,7 +62,7 @@ mod tests {
             ..Scenario::load_by_name(name).unwrap()
         };
         let plan = scenario.format_plan().unwrap();
-        plan.lines().skip(4).map(String::from).collect()
+        plan.lines().skip(5).map(String::from).collect()
     }
 
     #[test]

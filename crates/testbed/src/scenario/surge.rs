@@ -13,8 +13,10 @@ pub struct PlannedSurge {
     pub at: TimeSpan,
     /// Length.
     pub duration: TimeSpan,
-    /// Multiplies the rate of every bank.
+    /// Multiplies the rate.
     pub factor: f64,
+    /// This many of the largest banks send all additional transfers; by default every bank sends its share.
+    pub banks: Option<u32>,
 }
 
 impl PlannedSurge {
@@ -24,6 +26,7 @@ impl PlannedSurge {
             start_ms,
             end_ms: start_ms + self.duration.resolve_ms(duration_ms),
             factor: self.factor,
+            banks: self.banks,
         }
     }
 }

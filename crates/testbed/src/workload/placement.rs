@@ -35,6 +35,11 @@ impl<'a> BankPlacement<'a> {
             .unwrap_or(validators[bank_index / region_count % validators.len()])
     }
 
+    /// Returns the first choice of `bank`.
+    pub fn get_home_validator(&self, bank: u32) -> usize {
+        (self.workload.home_validator).unwrap_or_else(|| self.get_nearest_validator(bank))
+    }
+
     pub fn get_region(&self, bank: u32) -> &'a str {
         &self.validator_regions[self.get_nearest_validator(bank)]
     }
@@ -42,8 +47,7 @@ impl<'a> BankPlacement<'a> {
     /// Returns the endpoints of `bank`: its home, another of its region, then one of each other
     /// region by distance. The last is chosen so that no set in `fault_sets` contains all of them.
     pub fn list_known_validators(&self, bank: u32, fault_sets: &[BTreeSet<usize>]) -> Vec<usize> {
-        let (nearest, own_region) = (self.get_nearest_validator(bank), self.get_region(bank));
-        let home = self.workload.home_validator.unwrap_or(nearest);
+        let (home, own_region) = (self.get_home_validator(bank), self.get_region(bank));
         let mut ranked = Vec::new();
         for (region, validators) in &self.regions {
             // Half a region away, so that the largest banks do not fail over to each other's homes.

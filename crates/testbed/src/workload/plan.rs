@@ -326,7 +326,10 @@ impl LoadPlan {
             let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
             rng.set_stream(bank.into());
             let (mean_gap_us, mut base_time_us) = (1e6 / rates[bank as usize], 0.0);
-            let surges = self.surges.clone();
+            let regular_rates = &rates[..self.workload.banks as usize];
+            let surges = Vec::from_iter(
+                (self.surges.iter()).map(|surge| surge.restrict_to_bank(bank, regular_rates)),
+            );
             let times_us = std::iter::from_fn(move || {
                 base_time_us -= mean_gap_us * (1.0 - rng.random::<f64>()).ln();
                 let time_us = surges.iter().fold(base_time_us, |time_us, surge| {
@@ -401,6 +404,7 @@ mod tests {
                 start_ms,
                 end_ms,
                 factor,
+                banks: None,
             })
             .to_vec();
         let arrivals: Vec<u64> = plan
@@ -419,6 +423,25 @@ mod tests {
                 "{count} in second {second}"
             );
         }
+    }
+
+    #[test]
+    fn the_largest_banks_send_all_of_a_restricted_surge() {
+        let mut plan = build_plan(1);
+        plan.banks = (0..200).collect();
+        let count_arrivals = |plan: &LoadPlan| {
+            Vec::from_iter(plan.iter_schedules().map(|(_, times_us)| times_us.count()))
+        };
+        let base_counts = count_arrivals(&plan);
+        plan.surges = vec![Surge {
+            start_ms: 0,
+            end_ms: 10_000,
+            factor: 3.0,
+            banks: Some(4),
+        }];
+        let counts = count_arrivals(&plan);
+        assert_eq!(counts[4..], base_counts[4..]);
+        assert!(counts.iter().sum::<usize>().abs_diff(450_000) < 3000);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 /// The limit on the transfers per second, also during a surge.
-pub(super) const MAX_RATE: f64 = 1_000_000.0;
+pub(super) const MAX_RATE: f64 = 4_000_000.0;
 
 /// An interval with a higher rate. Times count from the start of the warm-up.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,8 +13,11 @@ pub struct Surge {
     pub start_ms: u64,
     /// End.
     pub end_ms: u64,
-    /// Multiplies the rate of every bank.
+    /// Multiplies the rate.
     pub factor: f64,
+    /// This many of the largest banks send all additional transfers; by default every bank sends its share.
+    #[serde(default)]
+    pub banks: Option<u32>,
 }
 
 impl Surge {
@@ -27,6 +30,7 @@ impl Surge {
                 start_ms,
                 end_ms,
                 factor,
+                banks,
             },
         ) in surges.iter().enumerate()
         {
@@ -39,9 +43,31 @@ impl Surge {
                 (1.0..=max_factor).contains(&factor),
                 "surges[{index}].factor is {factor}, expected 1 to {max_factor:.1}"
             );
+            ensure!(
+                banks != Some(0),
+                "surges[{index}].banks is 0, expected at least 1"
+            );
             previous_end_ms = end_ms;
         }
         Ok(())
+    }
+
+    /// Returns the highest factor of `surges`, or 1.
+    pub(crate) fn find_max_factor(surges: &[Self]) -> f64 {
+        surges.iter().map(|surge| surge.factor).fold(1.0, f64::max)
+    }
+
+    /// Returns this surge with the factor of `bank` alone. `rates` are those of the regular banks.
+    pub(crate) fn restrict_to_bank(&self, bank: u32, rates: &[f64]) -> Self {
+        let factor = match self.banks.map(|count| rates.len().min(count as usize)) {
+            None => self.factor,
+            Some(count) if bank as usize >= count => 1.0,
+            Some(count) => {
+                let share = rates[..count].iter().sum::<f64>() / rates.iter().sum::<f64>();
+                1.0 + (self.factor - 1.0) / share
+            }
+        };
+        Self { factor, ..*self }
     }
 
     /// Maps an arrival time at the base rate to its time with this surge, which must be applied after all earlier ones.
