@@ -382,6 +382,35 @@ fn build_surge_history() -> History {
 }
 
 #[test]
+fn cpu_time_is_divided_by_the_finalized_transfers() {
+    let mut history = merge_records(build_records_with_surges(Vec::new()));
+    let plan = &mut history.shards[0].plan;
+    plan.workload.home_validator = Some(2);
+    let times_ms = [0, plan.get_total_ms()].map(|offset_ms| (offset_ms, plan.start_time_ms + offset_ms));
+    for (validator, cpu_percent) in [10, 20, 50, 30].into_iter().enumerate() {
+        let samples = times_ms.map(|(offset_ms, time_ms)| Sample {
+            validator,
+            time_ms,
+            cpu_ms: offset_ms * cpu_percent / 100,
+            ..Sample::default()
+        });
+        history.samples.insert(validator, samples.to_vec());
+    }
+    let report = Report::from_history(&history).unwrap();
+    let cpu = report.cpu.unwrap();
+    assert_eq!((cpu.busiest_origin.validator, cpu.median_validator.validator), (2, 1));
+    let times_us = [
+        cpu.busiest_origin.us_per_transfer,
+        cpu.median_validator.us_per_transfer,
+        cpu.origin_us_per_own_transfer.unwrap(),
+    ];
+    assert_eq!(
+        times_us.map(|time_us| (time_us * report.load.finalized_per_second).round()),
+        [500_000.0, 200_000.0, 300_000.0]
+    );
+}
+
+#[test]
 fn surge_has_its_goodput_and_recovery() {
     let mut history = build_surge_history();
     for completion in &mut history.shards[0].completions {
