@@ -386,7 +386,8 @@ fn cpu_time_is_divided_by_the_finalized_transfers() {
     let mut history = merge_records(build_records_with_surges(Vec::new()));
     let plan = &mut history.shards[0].plan;
     plan.workload.home_validator = Some(2);
-    let times_ms = [0, plan.get_total_ms()].map(|offset_ms| (offset_ms, plan.start_time_ms + offset_ms));
+    let times_ms =
+        [0, plan.get_total_ms()].map(|offset_ms| (offset_ms, plan.start_time_ms + offset_ms));
     for (validator, cpu_percent) in [10, 20, 50, 30].into_iter().enumerate() {
         let samples = times_ms.map(|(offset_ms, time_ms)| Sample {
             validator,
@@ -398,7 +399,10 @@ fn cpu_time_is_divided_by_the_finalized_transfers() {
     }
     let report = Report::from_history(&history).unwrap();
     let cpu = report.cpu.unwrap();
-    assert_eq!((cpu.busiest_origin.validator, cpu.median_validator.validator), (2, 1));
+    assert_eq!(
+        (cpu.busiest_origin.validator, cpu.median_validator.validator),
+        (2, 1)
+    );
     let times_us = [
         cpu.busiest_origin.us_per_transfer,
         cpu.median_validator.us_per_transfer,

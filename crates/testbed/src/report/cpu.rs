@@ -68,7 +68,8 @@ impl CpuFigures {
         Some(Self {
             busiest_origin: origin,
             median_validator: median,
-            origin_us_per_own_transfer: (share_difference >= MIN_SHARE_DIFFERENCE && origin.cores > median.cores)
+            origin_us_per_own_transfer: (share_difference >= MIN_SHARE_DIFFERENCE
+                && origin.cores > median.cores)
                 .then(|| (origin.us_per_transfer - median.us_per_transfer) / share_difference),
             max_cores: validators.last()?.cores,
         })
