@@ -1,5 +1,7 @@
 //! Batches of transfers (S1).
 
+mod concatenation;
+
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::ops::Range;

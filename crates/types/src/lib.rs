@@ -53,6 +53,7 @@ mod slot_summary;
 mod statement;
 mod transfer;
 mod verifier;
+mod wire_item;
 
 pub use absence_rules::{AbsenceCheck, AbsenceRules};
 pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
@@ -102,3 +103,4 @@ pub use statement::{BodyLocation, StatementHead, StatementStep, StatementTree};
 pub use transfer::encoded_body::EncodedBody;
 pub use transfer::{Transfer, TransferBody, TransferKey, TransferRef};
 pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid, iter_distinct_signatures};
+pub use wire_item::WireItem;
