@@ -125,7 +125,8 @@ impl Quota {
         let (member_bytes, total_bytes) = (self.get_member_bytes(member), self.get_total_bytes());
         let reserved_bytes = self.limits.max_total_bytes / 4;
         let share_bytes = reserved_bytes / self.member_count.max(1);
-        let unused_bytes = (self.limits.max_total_bytes - reserved_bytes).saturating_sub(total_bytes);
+        let unused_bytes =
+            (self.limits.max_total_bytes - reserved_bytes).saturating_sub(total_bytes);
         // The largest `x` with `member_bytes + x <= 2 * (unused_bytes - x)`.
         (unused_bytes.saturating_mul(2).saturating_sub(member_bytes) / 3)
             .max(share_bytes.saturating_sub(member_bytes))
@@ -236,7 +237,10 @@ mod tests {
         fn finalize_block(&mut self, delay_ms: u64, capacity: usize) -> usize {
             self.now_ms += delay_ms;
             self.quota.record_block(self.now_ms);
-            let count = self.charges.drain(..capacity.min(self.charges.len())).count();
+            let count = self
+                .charges
+                .drain(..capacity.min(self.charges.len()))
+                .count();
             self.quota.record_finalized(MEMBER, count * TRANSFER_BYTES);
             count
         }

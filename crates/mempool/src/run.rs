@@ -157,6 +157,9 @@ impl Eq for Run {}
 impl fmt::Debug for Run {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (member, transfer_count) = (self.get_member(), self.get_transfer_count());
-        write!(formatter, "Run(member {member}, {transfer_count} transfers)")
+        write!(
+            formatter,
+            "Run(member {member}, {transfer_count} transfers)"
+        )
     }
 }

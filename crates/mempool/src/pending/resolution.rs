@@ -125,7 +125,9 @@ fn resolve_matches<W>(
                 continue;
             }
             for position in positions {
-                let transfer = batch.get_transfer(position).expect("the range is the batch's");
+                let transfer = batch
+                    .get_transfer(position)
+                    .expect("the range is the batch's");
                 let (key, block_index) = (transfer.get_key(), batch_start + position);
                 let outcome = finalized.outcomes[block_index];
                 matches.extend(shard.iter_entries(key).filter_map(|entry| {

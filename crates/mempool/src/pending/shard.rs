@@ -61,7 +61,10 @@ impl<W> Shard<W> {
 
     /// Returns the record of `entry`, and its index in that run.
     pub fn get_record(&self, entry: Entry) -> (&Record<W>, usize) {
-        (&self.records[entry.record_key as usize], entry.index as usize)
+        (
+            &self.records[entry.record_key as usize],
+            entry.index as usize,
+        )
     }
 
     /// Compares by address, because a retry can insert the same run again after its resolution.

@@ -16,7 +16,9 @@ type Target = Result<(char, usize), Overload>;
 
 fn describe_placements(placements: Vec<Placement<char>>) -> Vec<(Range<usize>, Target)> {
     let describe = |placement: Placement<char>| match placement.decision {
-        Decision::Pending { run, first_index } => (placement.indexes, Ok((run.waiter, first_index))),
+        Decision::Pending { run, first_index } => {
+            (placement.indexes, Ok((run.waiter, first_index)))
+        }
         Decision::Refused(cause) => (placement.indexes, Err(cause)),
     };
     placements.into_iter().map(describe).collect()
@@ -52,7 +54,12 @@ impl Fixture {
 
     fn insert_run(&self, name: char, transfers: &[Transfer]) -> Vec<(Range<usize>, Target)> {
         let (run, tip) = (to_run(transfers), &self.chain.ledger.state);
-        describe_placements((self.table.insert_run(&run, run.select_all(), tip, 0, |_| name)).0)
+        describe_placements(
+            (self
+                .table
+                .insert_run(&run, run.select_all(), tip, 0, |_| name))
+            .0,
+        )
     }
 
     /// Also returns the number of transfers to verify.
@@ -97,7 +104,10 @@ fn a_block_resolves_a_run_in_as_few_ranges_as_possible() {
         ]
     );
     assert!(fixture.find_run(&own[3]).is_none() && fixture.find_run(&own[4]).is_some());
-    assert_eq!(fixture.table.get_total_bytes(), to_run(&own).get_pending_size());
+    assert_eq!(
+        fixture.table.get_total_bytes(),
+        to_run(&own).get_pending_size()
+    );
     assert_eq!(
         fixture.finalize_block(&[&own[4..6]]),
         [('a', 4..6, build_applied(0, 0, 0))]
@@ -113,8 +123,16 @@ fn a_copy_attaches_to_the_pending_run_and_only_another_signature_is_verified() {
     let (charged_bytes, run) = (fixture.table.get_total_bytes(), to_run(&bundle));
     let request = [run.as_bytes(), run.as_bytes()].concat();
     assert_eq!(fixture.table.find_resent_run(&request).unwrap().waiter, 'a');
-    assert!((fixture.table.find_resent_run(to_run(&bundle[..9]).as_bytes())).is_none());
-    assert_eq!(fixture.screen_run(&bundle[3..]), (vec![(0..7, Ok(('a', 3)))], 0));
+    assert!(
+        (fixture
+            .table
+            .find_resent_run(to_run(&bundle[..9]).as_bytes()))
+        .is_none()
+    );
+    assert_eq!(
+        fixture.screen_run(&bundle[3..]),
+        (vec![(0..7, Ok(('a', 3)))], 0)
+    );
     let signed_again = build_bundle(0, 8..12);
     assert_eq!(fixture.screen_run(&signed_again), (vec![], 4));
     assert_eq!(fixture.table.get_total_bytes(), charged_bytes);
@@ -139,7 +157,10 @@ fn one_run_can_repeat_a_body_and_has_at_most_four_of_one_id() {
             (5..6, Err(Overload::Bytes))
         ]
     );
-    assert_eq!(fixture.screen_run(&transfers[5..]).0, [(0..1, Err(Overload::Bytes))]);
+    assert_eq!(
+        fixture.screen_run(&transfers[5..]).0,
+        [(0..1, Err(Overload::Bytes))]
+    );
     let resolutions = fixture.finalize_block(&[&transfers[1..2]]);
     let flags = resolutions.iter().map(|(.., verdict)| match verdict {
         Verdict::InBlock { is_same_body, .. } => *is_same_body,
@@ -165,7 +186,10 @@ fn a_run_is_cut_at_the_quota_which_counts_it_until_its_last_clone_is_dropped() {
     let submitted: Option<Run> =
         (fixture.table).extract_unresolved(&fixture.find_run(&transfers[0]).unwrap());
     fixture.finalize_block(&[&transfers[..4]]);
-    assert_eq!(fixture.table.get_member_bytes(MemberId(0)), max_member_bytes);
+    assert_eq!(
+        fixture.table.get_member_bytes(MemberId(0)),
+        max_member_bytes
+    );
     drop(submitted);
     assert_eq!(fixture.table.get_member_bytes(MemberId(0)), 0);
 }
@@ -187,10 +211,16 @@ fn the_index_resolves_what_a_block_decided_before_the_insertion() {
     assert_eq!(submitted, to_run(&[bundle[0].clone(), bundle[2].clone()]));
     assert_eq!(
         describe_resolutions(fixture.table.withdraw_run(&pending)),
-        [('a', 0..1, Verdict::Withdrawn), ('a', 2..3, Verdict::Withdrawn)]
+        [
+            ('a', 0..1, Verdict::Withdrawn),
+            ('a', 2..3, Verdict::Withdrawn)
+        ]
     );
     drop(pending);
-    assert_eq!(fixture.table.get_total_bytes(), submitted.get_pending_size());
+    assert_eq!(
+        fixture.table.get_total_bytes(),
+        submitted.get_pending_size()
+    );
 }
 
 #[test]
@@ -202,7 +232,13 @@ fn each_transfer_of_a_run_ends_at_its_own_deadline() {
         ..build_body(0, id)
     });
     fixture.insert_run('a', &sign_bundle(bodies));
-    assert_eq!(fixture.finalize_block(&[]), [('a', 1..3, Verdict::PastDeadline)]);
+    assert_eq!(
+        fixture.finalize_block(&[]),
+        [('a', 1..3, Verdict::PastDeadline)]
+    );
     assert_eq!(fixture.finalize_block(&[]), []);
-    assert_eq!(fixture.finalize_block(&[]), [('a', 0..1, Verdict::PastDeadline)]);
+    assert_eq!(
+        fixture.finalize_block(&[]),
+        [('a', 0..1, Verdict::PastDeadline)]
+    );
 }

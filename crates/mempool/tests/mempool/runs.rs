@@ -39,7 +39,10 @@ fn a_truncated_or_corrupt_run_is_an_error_that_consumes_nothing() {
         assert_eq!(input.len(), index);
         let mut bytes = run.as_bytes().to_vec();
         bytes[index] ^= 0xFF;
-        assert_ne!(Run::decode_prefix(&mut &bytes[..]).ok(), Some(vec![run.clone()]));
+        assert_ne!(
+            Run::decode_prefix(&mut &bytes[..]).ok(),
+            Some(vec![run.clone()])
+        );
     }
 }
 
@@ -48,7 +51,10 @@ fn singles_end_before_a_malformed_one() {
     let run = to_run(&sign_alone((0..3).map(|id| build_body(0, id))));
     let mut input = &run.as_bytes()[..run.as_bytes().len() - 1];
     let decoded = Run::decode_prefix(&mut input).unwrap();
-    assert_eq!(decoded, [run.extract_selection(Selection::from_range(0..2))]);
+    assert_eq!(
+        decoded,
+        [run.extract_selection(Selection::from_range(0..2))]
+    );
     assert!(Run::decode_prefix(&mut input).is_err());
 }
 
@@ -62,6 +68,8 @@ fn concatenated_runs_equal_the_decoded_batch() {
         assert_eq!(batch.get_digest(), decoded.get_digest());
         assert_eq!(batch.get_body_hashes(), decoded.get_body_hashes());
         let expected = order.iter().flat_map(|index| runs[*index].iter());
-        assert!((batch.iter().map(TransferRef::to_transfer)).eq(expected.map(TransferRef::to_transfer)));
+        assert!(
+            (batch.iter().map(TransferRef::to_transfer)).eq(expected.map(TransferRef::to_transfer))
+        );
     }
 }

@@ -52,9 +52,16 @@ impl Chain {
 
     /// Executes a block with one batch for each of `batches`.
     pub fn append_block(&mut self, batches: &[&[Transfer]]) -> FinalizedBlock {
-        let batches = Vec::from_iter(batches.iter().map(|items| Batch::from_transfers(items).unwrap()));
+        let batches = Vec::from_iter(
+            batches
+                .iter()
+                .map(|items| Batch::from_transfers(items).unwrap()),
+        );
         let state = &self.ledger.state;
-        let (slot, network_id) = (state.get_link().slot.next(), self.network.genesis.get_network_id());
+        let (slot, network_id) = (
+            state.get_link().slot.next(),
+            self.network.genesis.get_network_id(),
+        );
         let digests = batches.iter().map(Batch::get_digest).collect();
         let timestamp_ms = state.get_next_start_ms();
         let manifest =
