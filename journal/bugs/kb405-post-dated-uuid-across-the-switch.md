@@ -16,6 +16,9 @@ Found by a model in the design of version 4. Fixed at admission; the remainder i
 Admission answers `unmigrated` for an unmigrated member's dated ids up to that time, except imports, and the client then migrates. An index of 0.4.0 contributes its wider record once, at the upgrade; a member with a fast clock
 has passed that time long before the switch. The client migrates for a dated id only after the usual number of refusals, or one faulty validator could start a migration that a large member can never finish.
 
+The first fix left the known test failing: it never switches, so the regression also existed under version 3, where no migration can lift a refusal. There the client now reads the same time from `/v1/identity-usage`, once in a quarter
+of a window, and checks only ids up to it against the statement. A process's first dated payment on a network that began before version 4 thus costs two or three more round trips. Validators of 0.4.0 cannot state the time.
+
 **The remainder is a limit.** The chain state of version 3 has no trace of such an id, and nothing bounds how early it was paid. So a rule of the ledger would have to refuse every dated id of every unmigrated member.
 A faulty origin can skip the check, and a validator that skipped the slot by a state sync has the record only if it later loads that slot's key list. Both need the bank to sign that id again, before it has migrated.
 

@@ -72,6 +72,7 @@ impl UsageTracker {
 
     /// Returns the usage of the members that `is_listed` selects.
     pub fn build_report(&self, is_listed: impl Fn(MemberId) -> bool) -> IdentityUsage {
+        let post_dated_times_ms = self.reader.get_post_dated_times_ms();
         let (tip, recent) = (self.reader.get_chain_state(), self.recent_ids.lock());
         let configuration = tip.get_configuration();
         let period_ms =
@@ -93,6 +94,7 @@ impl UsageTracker {
                 is_migrated: used.is_some_and(|used| used.is_migrated),
                 recent_count: counts.sum(),
                 remaining_seconds: None,
+                post_dated_until_ms: post_dated_times_ms.get(&member).copied(),
             };
             if row.recent_count > 0 && period_ms > 0 {
                 let free_count = limits.get_payment_limit().saturating_sub(row.count);

@@ -7,6 +7,7 @@ mod decision;
 mod history;
 mod markers;
 mod migration;
+mod post_dated;
 mod submission;
 
 pub(crate) use context::Identity;

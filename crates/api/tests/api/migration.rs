@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use delmora_api::ChainReader;
+use delmora_types::api::IdentityUsage;
 use delmora_types::api::TransferStatus::*;
 use delmora_types::governance::Operation;
 use delmora_types::{
@@ -107,6 +108,10 @@ async fn a_post_dated_id_of_version_3_is_refused_until_its_member_has_migrated()
     let id = build_uuid_v7(synchronize_clock(&fixture) + 3 * WINDOW_MS, 1);
     let paid = sign_attempt(&fixture, id, 9000);
     assert_eq!(finalize_next(&fixture, &[&paid], 0), [Outcome::Applied]);
+    let response = fixture.get_path("/v1/identity-usage?member=0").await;
+    let usage: IdentityUsage = response.json().await.unwrap();
+    let time_ms = paid.as_ref().get_key().get_time_ms();
+    assert_eq!(usage.members[0].post_dated_until_ms, time_ms);
     switch_version(&fixture);
     advance_time(&fixture, 3 * WINDOW_MS);
     let later_id = build_uuid_v7(synchronize_clock(&fixture) + 1, 2);

@@ -48,6 +48,8 @@ pub(super) struct MemberState {
     /// Whether the ledger provably remembers all of the member's ids.
     pub is_migrated: AtomicBool,
     pub history: tokio::sync::Mutex<History>,
+    /// When a validator was last asked, and the highest `post_dated_until_ms` that one has stated.
+    pub post_dated: Mutex<(Option<tokio::time::Instant>, Option<u64>)>,
     /// The migration that is running.
     pub migration: Mutex<Option<SharedMigration>>,
     pub migration_progress: watch::Sender<MigrationProgress>,

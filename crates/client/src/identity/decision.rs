@@ -181,7 +181,9 @@ impl Identity {
                     let range_start_ms =
                         range_end_ms.saturating_sub(parameters.get_deduplication_window_ms());
                     !(range_start_ms..=range_end_ms).contains(&get_unix_time_ms())
-                        || !self.has_switched() && !is_dated_attempt(query.key, parameters)
+                        || !self.has_switched()
+                            && (!is_dated_attempt(query.key, parameters)
+                                || self.may_be_post_dated(key))
                 }
                 None => key.get_kind() == IdKind::Permanent,
             },

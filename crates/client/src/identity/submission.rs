@@ -119,9 +119,12 @@ impl Submissions {
 
     /// Returns whether the ledger alone keeps `transfer` from paying its id twice.
     fn is_safe_to_send(&self, transfer: &Transfer, configuration: &Configuration) -> bool {
+        let key = transfer.as_ref().get_key();
         self.identity.has_switched()
             || configuration.get_protocol_version() >= MIN_PROTOCOL_VERSION
                 && is_dated_attempt(transfer.into(), configuration.get_parameters())
+                && self.identity.has_post_dated_time(key.debtor_member)
+                && !self.identity.may_be_post_dated(key)
     }
 
     fn queue_review(self: &Arc<Self>, submission: Submission, state: Option<IdState>) {
@@ -280,8 +283,17 @@ impl Submissions {
     ) -> Result<(), Error> {
         let (identity, verifier) = (&self.identity, &self.identity.pool.verifier);
         identity.pool.fetch_supported_configuration().await?;
-        identity.find_last_legacy_slot().await?;
+        let has_switched = identity.find_last_legacy_slot().await?.is_some();
         let configuration = verifier.get_configuration();
+        let is_dated = |(attempt, _): &Submission| {
+            is_dated_attempt((&attempt.transfer).into(), configuration.get_parameters())
+        };
+        if !has_switched
+            && submissions.iter().any(is_dated)
+            && !identity.has_post_dated_time(member)
+        {
+            identity.fetch_post_dated_time(member).await?;
+        }
         for (attempt, caller) in std::mem::take(submissions) {
             // The first check may have had the window of an earlier protocol version.
             if let Err(error) = check_transfer(&attempt.transfer, &configuration) {

@@ -74,6 +74,15 @@ impl Validator {
                 std::future::pending().await
             }
             "/v1/status" => Ok(self.encode_status(behavior)),
+            "/v1/identity-usage" => {
+                let member = MemberId(get_parameter("member").unwrap_or(0) as u32);
+                let times_ms = self.chain.state.lock().ledger.get_post_dated_times_ms();
+                let usage = serde_json::json!({"slot": 0, "protocol_version": 3, "period_ms": 0, "members": [{
+                    "member": member, "count": 0, "quota": 0, "import_count": 0, "import_allowance": 0,
+                    "is_migrated": false, "recent_count": 0, "post_dated_until_ms": times_ms.get(&member),
+                }]});
+                Ok(usage.to_string().into())
+            }
             "/v1/configuration/proofs" => {
                 *self.configuration_request_count.lock() += 1;
                 let known_count = get_parameter("after").unwrap_or(0) as usize;

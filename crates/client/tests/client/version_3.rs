@@ -344,19 +344,24 @@ async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed() {
 
 #[tokio::test]
 async fn a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid_again() {
-    let network = MockNetwork::start_version_3(4, WINDOW_MS, 2 * WINDOW_MS).await;
-    let body = build_body();
-    let early = build_dated_body(body.id, get_unix_time_ms() - 2 * WINDOW_MS);
-    network
-        .finalize_transfers(&[sign_body(&network, &early)])
-        .await;
-    network.set_lag_ms(0).await;
-    expect_finality(
-        start_client(&network)
-            .submit_body(&body, get_secret_key(&network))
-            .await,
-    );
-    let mut uses = network.list_id_uses();
-    uses.retain(|(transfer, _)| !transfer.as_ref().is_marker());
-    assert!(uses.len() == 1, "the id is paid again");
+    for has_switched in [false, true] {
+        let network = MockNetwork::start_version_3(4, WINDOW_MS, 2 * WINDOW_MS).await;
+        let body = build_body();
+        let early = build_dated_body(body.id, get_unix_time_ms() - 2 * WINDOW_MS);
+        network
+            .finalize_transfers(&[sign_body(&network, &early)])
+            .await;
+        network.set_lag_ms(0).await;
+        if has_switched {
+            network.switch_to_version_4().await;
+        }
+        expect_finality(
+            start_client(&network)
+                .submit_body(&body, get_secret_key(&network))
+                .await,
+        );
+        let mut uses = network.list_id_uses();
+        uses.retain(|(transfer, _)| !transfer.as_ref().is_marker());
+        assert!(uses.len() == 1, "paid again; has_switched = {has_switched}");
+    }
 }

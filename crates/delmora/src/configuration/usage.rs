@@ -82,6 +82,7 @@ mod tests {
                 is_migrated: false,
                 recent_count: 25,
                 remaining_seconds: Some(67 * DAY_SECONDS),
+                post_dated_until_ms: None,
             }],
         };
         assert!(describe_usage(&usage)[0].ends_with("the last 6 hours:"));

@@ -37,4 +37,7 @@ pub struct MemberUsage {
     /// When payments would reach their limit at that rate, in seconds from now. Absent without a rate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remaining_seconds: Option<u64>,
+    /// A time that no UUIDv7 exceeds which version 3 paid over a window before its time, and so forgets within its range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub post_dated_until_ms: Option<u64>,
 }
