@@ -49,6 +49,11 @@ struct RepeatChain {
 
 impl RepeatChain {
     fn new(genesis: &Genesis) -> Self {
+        Self::with_block_bytes(genesis, genesis.get_parameters().max_block_bytes)
+    }
+
+    /// Execution does not check a block's size, so `block_bytes` may exceed the limit of version 3.
+    fn with_block_bytes(genesis: &Genesis, block_bytes: usize) -> Self {
         let parameters = genesis.get_parameters();
         let mut ledger = MemoryLedger::new(genesis);
         let mut append_block = |timestamp_ms: u64| {
@@ -71,8 +76,7 @@ impl RepeatChain {
                 .unwrap()
                 .get_byte_size();
             let bundles = Vec::from_iter(
-                (0..(parameters.max_block_bytes - Header::BYTE_SIZE) / bundle_bytes)
-                    .map(build_bundle),
+                (0..(block_bytes - Header::BYTE_SIZE) / bundle_bytes).map(build_bundle),
             );
             let batches = bundles
                 .chunks(2)
@@ -174,7 +178,8 @@ fn largest_block_of_any_configuration_fits_a_json_line() {
 
 #[test]
 fn largest_block_of_any_configuration_fits_a_frame() {
-    let chain = RepeatChain::new(&create_genesis(Parameters::MAX_BLOCK_BYTES, 4, 1));
+    let chain =
+        RepeatChain::with_block_bytes(&create_genesis(256, 4, 1), Parameters::MAX_BLOCK_BYTES);
     let frame_bytes = BlockStreamItem::Block(chain.tip).encode().len();
     let max_bytes = get_max_finalized_block_bytes(Parameters::MAX_BLOCK_BYTES);
     // The lower bound shows that this block is the worst case.
