@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BINARY_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SHORT_ACK_DELAY_HEADER,
-    SLOT_PROOFS_ONCE_HEADER, Status, ValidatorState,
+    BINARY_CONTENT_TYPE, FlowState, MEMBER_HEADER, Problem, RESPOND_ON_IMPAIRMENT_HEADER,
+    RESULTS_CONTENT_TYPE, SHORT_ACK_DELAY_HEADER, SLOT_PROOFS_ONCE_HEADER, Status, ValidatorState,
 };
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{MemberId, Slot, ValidatorIndex};
 use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
+use http::request::Builder as RequestBuilder;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
@@ -146,19 +147,31 @@ impl Connection {
 
     /// Returns the finalized slot that the validator claims, if it is ready.
     pub async fn get_finalized_slot(&self) -> Result<Slot, RequestError> {
-        let status: Status = self.get_json("/v1/status?peers=false").await?;
+        Ok(self.get_flow_state(None).await?.0)
+    }
+
+    /// Like [`Self::get_finalized_slot`], with what the validator states about itself and `member`.
+    pub async fn get_flow_state(
+        &self,
+        member: Option<MemberId>,
+    ) -> Result<(Slot, FlowState), RequestError> {
+        let mut request =
+            self.build_request(Method::GET, "/v1/status?peers=false", JSON_CONTENT_TYPE);
+        if let Some(member) = member {
+            request = request.header(MEMBER_HEADER, member.0);
+        }
+        let response = self.send_request(request, Bytes::new()).await?;
+        let flow_state = parse_flow_state(response.headers());
+        let status: Status = read_json(response).await?;
         match status.state {
-            ValidatorState::Ready => Ok(status.finalized_slot),
+            ValidatorState::Ready => Ok((status.finalized_slot, flow_state)),
             ValidatorState::CatchingUp => Err(RequestError::Transport("catching up".into())),
         }
     }
 
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
-        let response = self
-            .send_request(Method::GET, path, JSON_CONTENT_TYPE, Bytes::new())
-            .await?;
-        serde_json::from_slice(&read_body(response.into_body()).await?)
-            .map_err(RequestError::from_invalid)
+        let request = self.build_request(Method::GET, path, JSON_CONTENT_TYPE);
+        read_json(self.send_request(request, Bytes::new()).await?).await
     }
 
     pub async fn post_json(
@@ -167,38 +180,50 @@ impl Connection {
         value: &(impl Serialize + Sync),
     ) -> Result<(), RequestError> {
         let body = serde_json::to_vec(value).map_err(RequestError::from_transport)?;
-        self.send_request(Method::POST, path, JSON_CONTENT_TYPE, body.into())
-            .await
-            .map(drop)
+        let request = self.build_request(Method::POST, path, JSON_CONTENT_TYPE);
+        (check_status(self.send_request(request, body.into()).await?).await).map(drop)
     }
 
     pub async fn get_binary(&self, path: &str) -> Result<Bytes, RequestError> {
         read_body(self.open_stream(path).await?).await
     }
 
-    pub async fn post_binary(
+    pub async fn post_binary(&self, path: &str, body: Bytes) -> Result<Bytes, RequestError> {
+        let request = self.build_request(Method::POST, path, BINARY_CONTENT_TYPE);
+        read_body(check_status(self.send_request(request, body).await?).await?).await
+    }
+
+    /// Like [`Self::post_binary`], and returns the response's headers whatever its status.
+    pub async fn post_submission(
         &self,
         path: &str,
         body: Bytes,
-    ) -> Result<Response<Bytes>, RequestError> {
-        let request = self.send_request(Method::POST, path, BINARY_CONTENT_TYPE, body);
-        let (parts, body) = request.await?.into_parts();
-        Ok(Response::from_parts(parts, read_body(body).await?))
+        needs_impairment_response: bool,
+    ) -> Result<(HeaderMap, Result<Bytes, RequestError>), RequestError> {
+        let mut request = self.build_request(Method::POST, path, BINARY_CONTENT_TYPE);
+        if needs_impairment_response {
+            request = request.header(
+                RESPOND_ON_IMPAIRMENT_HEADER.0,
+                RESPOND_ON_IMPAIRMENT_HEADER.1,
+            );
+        }
+        let mut response = self.send_request(request, body).await?;
+        let headers = std::mem::take(response.headers_mut());
+        let body = async { read_body(check_status(response).await?).await };
+        Ok((headers, body.await))
     }
 
     pub async fn open_stream(&self, path: &str) -> Result<Incoming, RequestError> {
-        self.send_request(Method::GET, path, BINARY_CONTENT_TYPE, Bytes::new())
-            .await
-            .map(Response::into_body)
+        let request = self.build_request(Method::GET, path, BINARY_CONTENT_TYPE);
+        check_status(self.send_request(request, Bytes::new()).await?).await
     }
 
-    async fn send_request(
+    fn build_request(
         &self,
         method: Method,
         path: &str,
         content_type: &'static str,
-        body: Bytes,
-    ) -> Result<Response<Incoming>, RequestError> {
+    ) -> RequestBuilder {
         let mut request = Request::builder().uri(format!("{}{path}", self.base_url));
         if method == Method::POST {
             request = request.header(CONTENT_TYPE, content_type);
@@ -211,6 +236,14 @@ impl Connection {
         } else {
             request = request.header(ACCEPT, content_type);
         }
+        request.method(method)
+    }
+
+    async fn send_request(
+        &self,
+        mut request: RequestBuilder,
+        body: Bytes,
+    ) -> Result<Response<Incoming>, RequestError> {
         let Sender {
             mut requests,
             failure,
@@ -220,27 +253,9 @@ impl Connection {
             request = request.header(SHORT_ACK_DELAY_HEADER.0, SHORT_ACK_DELAY_HEADER.1);
         }
         let request = request
-            .method(method)
             .body(Full::new(body))
             .map_err(RequestError::from_transport)?;
-        let response = requests
-            .send_request(request)
-            .await
-            .map_err(|error| find_cause(&failure, error))?;
-        let status = response.status();
-        if status.is_success() {
-            return Ok(response);
-        }
-        if status == StatusCode::TOO_MANY_REQUESTS {
-            return Err(RequestError::Overloaded(parse_retry_after(
-                response.headers(),
-            )));
-        }
-        let problem = serde_json::from_slice::<Problem>(&read_body(response.into_body()).await?);
-        Err(RequestError::Http {
-            status,
-            detail: problem.map(|problem| problem.detail).unwrap_or_default(),
-        })
+        (requests.send_request(request).await).map_err(|error| find_cause(&failure, error))
     }
 
     async fn get_sender(&self) -> Result<Sender, RequestError> {
@@ -326,6 +341,32 @@ async fn start_http2(
         failure,
         has_short_ack_delay,
     })
+}
+
+/// Returns the body of a successful `response`.
+async fn check_status(response: Response<Incoming>) -> Result<Incoming, RequestError> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response.into_body());
+    }
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        let delay = parse_retry_after(response.headers());
+        return Err(RequestError::Overloaded(delay));
+    }
+    let problem = serde_json::from_slice::<Problem>(&read_body(response.into_body()).await?);
+    Err(RequestError::Http {
+        status,
+        detail: problem.map(|problem| problem.detail).unwrap_or_default(),
+    })
+}
+
+async fn read_json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T, RequestError> {
+    let body = read_body(check_status(response).await?).await?;
+    serde_json::from_slice(&body).map_err(RequestError::from_invalid)
+}
+
+pub(crate) fn parse_flow_state(headers: &HeaderMap) -> FlowState {
+    FlowState::from_headers(|name| headers.get(name)?.to_str().ok())
 }
 
 /// Returns the delay of a `Retry-After` header that is in seconds.

@@ -168,7 +168,7 @@ pub(crate) async fn request_results(
     let response = pool.connections[endpoint]
         .post_binary(&path, body.into())
         .await?;
-    decode_results(pool, endpoint, response.body(), keys.len()).await
+    decode_results(pool, endpoint, &response, keys.len()).await
 }
 
 async fn request_lookups(

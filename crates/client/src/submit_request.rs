@@ -1,11 +1,13 @@
 //! One submit request and the verification of its results.
 
 use delmora_types::Transfer;
-use delmora_types::api::{SealSchedule, SubmitRequest, TransferResult, TransferStatus, Verdict};
+use delmora_types::api::{
+    FlowState, SealSchedule, SubmitRequest, TransferResult, TransferStatus, Verdict,
+};
 use http::StatusCode;
 
 use crate::configuration::may_be_from_ended_set;
-use crate::connection::parse_retry_after;
+use crate::connection::{parse_flow_state, parse_retry_after};
 use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{EndpointIndex, Response, TransferResponse};
@@ -44,26 +46,33 @@ impl From<&VerifiedResult> for TransferResponse {
     }
 }
 
-/// Submits `transfers`, and returns the response with one result for each.
+/// A verified response.
+pub(crate) struct VerifiedResponse {
+    pub response: Response,
+    /// Absent if such a response has no such headers.
+    pub flow_state: Option<FlowState>,
+    /// One for each transfer of a submission.
+    pub results: Vec<VerifiedResult>,
+}
+
+/// Submits `transfers`, and verifies their results.
 pub(crate) async fn send_transfers(
     pool: &Pool,
     endpoint: EndpointIndex,
     transfers: Vec<Transfer>,
-) -> Result<(Response, Vec<VerifiedResult>), RequestError> {
+    needs_impairment_response: bool,
+) -> Result<VerifiedResponse, RequestError> {
     let (transfer_count, request) = (transfers.len(), SubmitRequest { transfers });
     let path = format!("/v1/transfers?timeout_ms={}", POLL_TIMEOUT.as_millis());
-    let (mut seal_schedule, mut retry_after) = (None, None);
-    let results = match pool.connections[endpoint]
-        .post_binary(&path, request.encode().into())
-        .await
-    {
-        Ok(response) => {
-            // The schedule is only a hint, so an unreadable one counts as absent.
-            let header = response.headers().get(SealSchedule::HEADER_NAME);
-            seal_schedule = header.and_then(|value| value.to_str().ok()?.parse().ok());
-            retry_after = parse_retry_after(response.headers());
-            let mut results =
-                decode_results(pool, endpoint, response.body(), transfer_count).await?;
+    let (headers, body) = pool.connections[endpoint]
+        .post_submission(&path, request.encode().into(), needs_impairment_response)
+        .await?;
+    // Only a response with results is sure to state an impairment.
+    let flow_state = Some(parse_flow_state(&headers))
+        .filter(|flow_state| body.is_ok() || flow_state.window_bytes.is_some());
+    let results = match body {
+        Ok(body) => {
+            let mut results = decode_results(pool, endpoint, &body, transfer_count).await?;
             let verdicts = verify_results(pool, endpoint, &request.transfers, &mut results).await?;
             (request.transfers.iter().zip(results).zip(verdicts))
                 .map(|((transfer, result), verdict)| {
@@ -71,10 +80,7 @@ pub(crate) async fn send_transfers(
                 })
                 .collect()
         }
-        Err(RequestError::Overloaded(delay)) => {
-            retry_after = delay;
-            vec![VerifiedResult::Overloaded; transfer_count]
-        }
+        Err(RequestError::Overloaded(_)) => vec![VerifiedResult::Overloaded; transfer_count],
         Err(
             error @ RequestError::Http {
                 status: StatusCode::FORBIDDEN,
@@ -94,14 +100,18 @@ pub(crate) async fn send_transfers(
     if answers.contains(&TransferResponse::Overloaded) {
         pool.record_failure(endpoint, &RequestError::from_transport("overloaded"));
     }
-    Ok((
-        Response::Submit {
-            answers,
-            seal_schedule,
-            retry_after,
-        },
+    // The schedule is only a hint, so an unreadable one counts as absent.
+    let header = headers.get(SealSchedule::HEADER_NAME);
+    let response = Response::Submit {
+        answers,
+        seal_schedule: header.and_then(|value| value.to_str().ok()?.parse().ok()),
+        retry_after: parse_retry_after(&headers),
+    };
+    Ok(VerifiedResponse {
+        response,
+        flow_state,
         results,
-    ))
+    })
 }
 
 /// Returns what each of `results` proves.

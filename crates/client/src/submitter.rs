@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{IdKind, SecretKey, Transfer};
+use delmora_types::{IdKind, MemberId, SecretKey, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -22,7 +22,7 @@ use crate::id_state::IdState;
 use crate::pool::Pool;
 use crate::signing::sign_in_place;
 use crate::slots::request_proof;
-use crate::submit_request::{VerifiedResult, send_transfers};
+use crate::submit_request::{VerifiedResponse, VerifiedResult, send_transfers};
 use crate::{ClientConfig, Error};
 use delmora_types::api::TransferStatus;
 
@@ -114,8 +114,7 @@ impl SharedState {
     }
 }
 
-/// A response for the state machine, and for a submission the result of each transfer.
-type RequestResult = Result<(Response, Vec<VerifiedResult>), RequestError>;
+type RequestResult = Result<VerifiedResponse, RequestError>;
 
 #[derive(Default)]
 struct Declines {
@@ -133,6 +132,8 @@ struct Submitter {
     failover: Failover,
     origin: Instant,
     submit_timeout: Duration,
+    /// The debtor of the last request, whose window the probes ask for.
+    member: Option<MemberId>,
     entries: HashMap<TransferId, Entry>,
     /// For each unresolved transfer that a validator has declined.
     declines: HashMap<TransferId, Declines>,
@@ -159,6 +160,7 @@ impl Submitter {
             failover,
             origin: Instant::now(),
             submit_timeout: config.submit_timeout,
+            member: None,
             entries: HashMap::new(),
             declines: HashMap::new(),
             requests: HashMap::new(),
@@ -311,20 +313,37 @@ impl Submitter {
     }
 
     fn send_request(&mut self, id: RequestId, endpoint: EndpointIndex, request: Request) {
-        let pool = self.pool.clone();
+        let (pool, member) = (self.pool.clone(), self.member);
+        let convert_probe = |response, flow_state| VerifiedResponse {
+            response,
+            flow_state,
+            results: Vec::new(),
+        };
         let task = match request {
             Request::Submit(ref ids) => {
                 let transfers = self.collect_transfers(ids);
-                self.tasks
-                    .spawn(async move { (id, send_transfers(&pool, endpoint, transfers).await) })
+                self.member = Some(transfers[0].as_ref().get_debtor_member());
+                let needs_response = self.failover.needs_impairment_response(endpoint);
+                self.tasks.spawn(async move {
+                    (
+                        id,
+                        send_transfers(&pool, endpoint, transfers, needs_response).await,
+                    )
+                })
             }
             Request::Status => self.tasks.spawn(async move {
-                let result = pool.connections[endpoint].get_finalized_slot().await;
-                (id, result.map(|slot| (Response::Status(slot), Vec::new())))
+                let result = pool.connections[endpoint].get_flow_state(member).await;
+                (
+                    id,
+                    result.map(|(slot, state)| convert_probe(Response::Status(slot), Some(state))),
+                )
             }),
             Request::Proof(slot) => self.tasks.spawn(async move {
                 let result = request_proof(&pool, endpoint, slot).await;
-                (id, result.map(|slot| (Response::Proof(slot), Vec::new())))
+                (
+                    id,
+                    result.map(|slot| convert_probe(Response::Proof(slot), None)),
+                )
             }),
         };
         self.requests.insert(id, (endpoint, request, task));
@@ -337,7 +356,12 @@ impl Submitter {
             return;
         };
         let (mut response, mut results) = match result {
-            Ok((response, results)) => (Ok(response), results),
+            Ok(verified) => {
+                if let Some(flow_state) = verified.flow_state {
+                    (self.failover).record_flow_state(self.origin.elapsed(), id, flow_state);
+                }
+                (Ok(verified.response), verified.results)
+            }
             Err(error) => {
                 self.pool.record_failure(endpoint, &error);
                 (Err(error.classify_failure()), Vec::new())

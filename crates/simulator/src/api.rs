@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use delmora_api::{Limits, Quota};
 use delmora_client::failover::{RequestId, Response, TransferResponse};
 use delmora_execution::decide_transfer;
-use delmora_types::api::SealSchedule;
+use delmora_types::api::{FlowState, Impairment, SealSchedule};
 use delmora_types::{AbsenceClaim, ChainState, MemberId, Outcome, Slot, Transfer, TransferKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -20,6 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Caller {
     pub bank: usize,
     pub request: RequestId,
+    /// Whether this is a submission that ends once the validator is impaired.
+    pub needs_impairment_response: bool,
 }
 
 pub(crate) enum ApiRequest {
@@ -74,6 +76,7 @@ pub(crate) struct Api {
     /// The production quota, on a clock that is the virtual one plus `epoch`.
     quota: Quota,
     epoch: Instant,
+    impairment: Option<Impairment>,
 }
 
 impl Api {
@@ -87,6 +90,20 @@ impl Api {
             pending: FxHashMap::default(),
             quota: Quota::new(&Limits::default(), member_count),
             epoch: Instant::now(),
+            impairment: None,
+        }
+    }
+
+    #[allow(dead_code, reason = "the core reports no impairment yet")]
+    pub fn set_impairment(&mut self, impairment: Option<Impairment>) {
+        (self.impairment, self.next_deadline_ms) = (impairment, 0);
+    }
+
+    /// Returns the flow control headers of a response to `_member`.
+    pub fn get_flow_state(&self, _member: MemberId) -> FlowState {
+        FlowState {
+            impairment: self.impairment,
+            ..FlowState::default()
         }
     }
 
@@ -153,7 +170,7 @@ impl Api {
     }
 
     pub fn add_request(&mut self, request: OpenRequest) {
-        let is_complete = request.condition.holds_at(self.published);
+        let is_complete = request.condition.holds_at(self.published) || self.impairment.is_some();
         self.next_deadline_ms =
             self.next_deadline_ms
                 .min(if is_complete { 0 } else { request.deadline_ms });
@@ -216,7 +233,9 @@ impl Api {
         }
         let published = self.published;
         let ended = self.open_requests.extract_if(.., |request| {
-            request.deadline_ms <= now_ms || request.condition.holds_at(published)
+            request.deadline_ms <= now_ms
+                || request.condition.holds_at(published)
+                || request.caller.needs_impairment_response && self.impairment.is_some()
         });
         let build_response = |condition| match condition {
             Condition::Results {

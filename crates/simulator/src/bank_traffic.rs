@@ -111,13 +111,15 @@ impl Simulation {
                     }
                 }
             }
-            BankTask::DeliverResponse(caller, result) => {
-                let bank = &mut self.banks.banks[caller.bank];
-                for (_, id) in bank.failover.handle_response(
+            BankTask::DeliverResponse(caller, result, flow_state) => {
+                let (bank, now) = (
+                    &mut self.banks.banks[caller.bank],
                     Duration::from_millis(now_ms),
-                    caller.request,
-                    result,
-                ) {
+                );
+                if let Some(flow_state) = flow_state {
+                    (bank.failover).record_flow_state(now, caller.request, flow_state);
+                }
+                for (_, id) in bank.failover.handle_response(now, caller.request, result) {
                     let (transfer, index) = bank
                         .transfers
                         .remove(&id)
@@ -181,6 +183,8 @@ impl Simulation {
                 Caller {
                     bank: index,
                     request: id,
+                    needs_impairment_response: matches!(request, ApiRequest::Submit(_))
+                        && bank.failover.needs_impairment_response(endpoint),
                 },
             );
             self.schedule_bank_task(
@@ -203,9 +207,12 @@ impl Simulation {
         caller: Caller,
         result: Result<Response, Failure>,
     ) {
+        let api = &self.banks.apis[validator.to_usize()];
+        let flow_state = matches!(result, Ok(Response::Submit { .. } | Response::Status(_)))
+            .then(|| api.get_flow_state(MemberId(caller.bank as u32)));
         self.schedule_bank_task(
             self.get_bank_delay_ms(caller.bank, validator),
-            BankTask::DeliverResponse(caller, result),
+            BankTask::DeliverResponse(caller, result, flow_state),
         );
     }
 

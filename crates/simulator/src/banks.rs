@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use delmora_client::failover::{Failover, FailoverConfig, Failure, Response, TransferId};
+use delmora_types::api::FlowState;
 use delmora_types::{MemberId, Slot, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -32,7 +33,7 @@ pub(crate) enum BankTask {
     DeliverRequest(ValidatorIndex, Caller, ApiRequest),
     /// The CPU time for the admission of a request has passed.
     AdmitRequest(ValidatorIndex, Caller, ApiRequest),
-    DeliverResponse(Caller, Result<Response, Failure>),
+    DeliverResponse(Caller, Result<Response, Failure>, Option<FlowState>),
 }
 
 pub(crate) struct Bank {

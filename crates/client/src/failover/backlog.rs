@@ -1,4 +1,4 @@
-//! The unresolved transfers: their order, the requests that hold them, and flow control.
+//! The unresolved transfers: their order, and the requests that hold them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,21 +9,11 @@ use super::backoff::Backoff;
 use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, Time, TransferId};
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
-use super::retry_budget::RetryBudget;
 use super::send_queue::{Lane, QueuedTransfer, SendQueue};
-use super::timing::{
-    MAX_STALL_TIMEOUT, POLL_TIMEOUT, RECOVERY_PERIOD, REPOLL_DELAY, REQUEST_TIMEOUT, Timing,
-};
-use super::uplink::Uplink;
+use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing};
+use super::window::Window;
 
-const MAX_OPEN_REQUEST_COUNT: usize = 960;
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
-const MAX_REQUEST_BYTES: usize = 256 << 10;
-/// Bounds of the congestion window: the bytes that may be open at the active validator.
-const MIN_WINDOW_BYTES: usize = 64 << 10;
-const MAX_WINDOW_BYTES: usize = 16 << 20;
-/// The bytes of expired transfers that may be open besides that window.
-const EXPIRED_WINDOW_BYTES: usize = 2 << 20;
 
 struct Entry {
     byte_size: usize,
@@ -46,7 +36,8 @@ struct Entry {
 pub(super) enum Role {
     /// They are retried at the active validator, which has this request.
     Active { is_copied: bool },
-    /// They go to the active validator at `resend_at`, because this request is on an earlier route.
+    /// They go to the active validator, because this request is on an earlier route: from `resend_at`
+    /// on, unless its validator shows progress.
     Draining { resend_at: Time },
     /// Like `Draining`, for one new transfer that measures the latency of another validator.
     Canary { resend_at: Time, queued_at: Time },
@@ -79,6 +70,8 @@ pub(super) struct Submission {
     pub waiting_since: Time,
     /// The highest proved slot when it was sent. A receipt up to that is of a repeat.
     pub known_slot: Slot,
+    /// When its validator last finalized an earlier request.
+    progress_at: Time,
     byte_count: usize,
     /// Whether all of its transfers had expired when it was sent.
     is_expired: bool,
@@ -90,10 +83,6 @@ pub(super) struct Backlog {
     pub proved_slot: Slot,
     /// The latest `waiting_since` of a request that the active validator has finalized.
     pub finalized_since: Time,
-    budget: RetryBudget,
-    /// When the validator that the last move left was last seen to finalize transfers. While it does,
-    /// only recent transfers are refunded, so that a long backlog does not follow.
-    pub previous_worked_at: Option<Time>,
     /// Every unresolved transfer, except those of referred requests.
     entries: BTreeMap<TransferId, Entry>,
     transfer_count: u64,
@@ -101,12 +90,8 @@ pub(super) struct Backlog {
     /// Transfers that return to the queue at a time. The times ascend.
     retries: VecDeque<(Time, Vec<TransferId>)>,
     submissions: BTreeMap<RequestId, Submission>,
-    /// The number of submissions whose role is `Active`, and their bytes, the expired ones apart.
-    open_count: usize,
-    pub open_bytes: usize,
-    open_expired_bytes: usize,
-    window_bytes: usize,
-    pub uplink: Uplink,
+    /// It counts the submissions whose role is `Active`.
+    pub window: Window,
 }
 
 impl Backlog {
@@ -115,18 +100,12 @@ impl Backlog {
             timing,
             proved_slot: Slot(0),
             finalized_since: Time::ZERO,
-            budget: RetryBudget::default(),
-            previous_worked_at: None,
             entries: BTreeMap::new(),
             transfer_count: 0,
             queue: SendQueue::default(),
             retries: VecDeque::new(),
             submissions: BTreeMap::new(),
-            open_count: 0,
-            open_bytes: 0,
-            open_expired_bytes: 0,
-            window_bytes: MAX_WINDOW_BYTES,
-            uplink: Uplink::default(),
+            window: Window::default(),
         }
     }
 
@@ -138,7 +117,6 @@ impl Backlog {
     ) -> TransferId {
         let id = TransferId(self.transfer_count);
         self.transfer_count += 1;
-        self.budget.record_submission(submitted_at, byte_size);
         self.entries.insert(
             id,
             Entry {
@@ -164,30 +142,30 @@ impl Backlog {
         Some(entry.byte_size)
     }
 
-    /// `longest_wait` is that of the active validator's oldest transfer, and `sent_at` the time of the request.
-    pub fn resolve_transfer(
-        &mut self,
-        now: Time,
-        id: TransferId,
-        sent_at: Time,
-        longest_wait: Duration,
-    ) {
-        let is_previous_working =
-            (self.previous_worked_at).is_some_and(|time| now < time + RECOVERY_PERIOD);
-        if let Some(entry) = self.entries.get(&id)
-            && entry.resubmission_count > 0 && (!is_previous_working || now < entry.submitted_at + MAX_STALL_TIMEOUT)
-            && let Some(wait) = entry.waiting_since.map(|since| now.saturating_sub(since))
-            // An earlier receipt is the result of the previous attempt.
-            && wait >= self.timing.slot_interval / 2
-            && wait.max(longest_wait) < 2 * self.timing.get_late_threshold()
-        {
-            self.budget.refund_bytes(entry.byte_size);
-        }
+    /// `latency` is that of the request.
+    pub fn resolve_transfer(&mut self, id: TransferId, latency: Duration) {
         let byte_size = self.remove_transfer(id).unwrap_or(0);
-        self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + byte_size / 4);
-        (self.uplink).record_resolution(byte_size, now.saturating_sub(sent_at));
+        self.window.uplink.record_resolution(byte_size, latency);
         if self.entries.is_empty() {
-            self.uplink.remove_limit();
+            self.window.uplink.remove_limit();
+        }
+    }
+
+    /// Records that `endpoint` has finalized request `id`, so that its later requests are next.
+    pub fn record_progress(&mut self, now: Time, endpoint: EndpointIndex, id: RequestId) {
+        for (_, submission) in self.submissions.range_mut(id..) {
+            if submission.endpoint == endpoint {
+                submission.progress_at = now;
+            }
+        }
+    }
+
+    /// Forgets the progress of `endpoint`, which has failed since.
+    pub fn clear_progress(&mut self, endpoint: EndpointIndex) {
+        for submission in self.submissions.values_mut() {
+            if submission.endpoint == endpoint {
+                submission.progress_at = Time::ZERO;
+            }
         }
     }
 
@@ -199,18 +177,6 @@ impl Backlog {
         {
             entry.waiting_since = Some(now);
         }
-    }
-
-    /// Refunds the requests of the active validator, which has finalized none of them.
-    pub fn refund_open_bytes(&mut self) {
-        self.budget.refund_bytes(self.open_bytes);
-    }
-
-    pub fn shrink_window(&mut self) {
-        self.window_bytes = self
-            .open_bytes
-            .max(self.window_bytes / 8 * 7)
-            .clamp(MIN_WINDOW_BYTES, self.window_bytes);
     }
 
     /// Abandons the transfers that were submitted `timeout` ago.
@@ -250,27 +216,18 @@ impl Backlog {
         (self.entries.values().next()).map_or_else(EndpointSet::default, |entry| entry.holders)
     }
 
-    /// A full window opens only once an eighth of it is free. Otherwise each response would release
-    /// a request of its own size, and requests would only ever get smaller.
-    fn get_free_bytes(&self, lane: Lane) -> usize {
-        let (window_bytes, open_bytes) = match lane {
-            Lane::Timely => (self.window_bytes, self.open_bytes),
-            Lane::Late => (self.window_bytes / 2, self.open_bytes),
-            Lane::Expired => (EXPIRED_WINDOW_BYTES, self.open_expired_bytes),
-        };
-        let window_bytes = window_bytes.min(self.uplink.get_window_bytes());
-        let min_bytes = MAX_REQUEST_BYTES.min(window_bytes / 8);
-        let free_bytes = window_bytes.checked_sub(open_bytes);
-        free_bytes
-            .filter(|free_bytes| *free_bytes >= min_bytes)
-            .unwrap_or(0)
-    }
-
     /// Returns the first transfer of the next request, if flow control permits one.
     fn find_sendable(&self) -> Option<(Lane, &Entry)> {
-        let (lane, id) =
-            (self.queue.iter_heads()).find(|(lane, _)| self.get_free_bytes(*lane) > 0)?;
-        (self.open_count < MAX_OPEN_REQUEST_COUNT).then(|| (lane, &self.entries[&id]))
+        let is_open = |(lane, _): &(Lane, _)| self.window.get_request_bytes(*lane) > 0;
+        let (lane, id) = self.queue.iter_heads().find(is_open)?;
+        Some((lane, &self.entries[&id]))
+    }
+
+    /// Returns whether a transfer that has not expired waits for the window, or for the end of a pause.
+    pub fn is_blocked(&self, is_paused: bool) -> bool {
+        self.queue.iter_heads().any(|(lane, _)| {
+            lane != Lane::Expired && (is_paused || self.window.get_request_bytes(lane) == 0)
+        })
     }
 
     /// Returns when that transfer was submitted.
@@ -302,14 +259,13 @@ impl Backlog {
         }
     }
 
-    /// Restarts the wait of `transfers` at a further validator, and charges them to the budget.
+    /// Restarts the wait of `transfers` at a further validator.
     fn record_resubmission(&mut self, transfers: &[TransferId], outbox: &mut Outbox) {
         for id in transfers {
             if let Some(entry) = self.entries.get_mut(id) {
                 entry.waiting_since = Some(outbox.now);
                 entry.ends_request = Some(id) == transfers.last();
                 entry.resubmission_count += 1;
-                self.budget.spend_bytes(outbox.now, entry.byte_size);
                 outbox.counters.resubmitted_transfer_count += 1;
             }
         }
@@ -327,9 +283,7 @@ impl Backlog {
         let (lane, _) = self
             .find_sendable()
             .expect("flow control permits a request");
-        let max_bytes = MAX_REQUEST_BYTES
-            .min(self.get_free_bytes(lane))
-            .min(self.uplink.get_window_bytes() / 4);
+        let max_bytes = self.window.get_request_bytes(lane);
         let (mut transfers, mut byte_count) = (Vec::new(), 0);
         while transfers.len() < max_count
             && byte_count < max_bytes
@@ -385,8 +339,7 @@ impl Backlog {
                 .map_or(waiting_since, |since| since.min(waiting_since));
         }
         if matches!(role, Role::Active { .. }) {
-            self.open_count += 1;
-            *self.get_open_bytes_mut(is_expired) += byte_count;
+            self.window.add_request(byte_count, is_expired);
         }
         let id = outbox.send_request(endpoint, Request::Submit(transfers.clone()));
         self.submissions.insert(
@@ -398,17 +351,11 @@ impl Backlog {
                 due_at,
                 waiting_since,
                 known_slot: self.proved_slot,
+                progress_at: Time::ZERO,
                 byte_count,
                 is_expired,
             },
         );
-    }
-
-    fn get_open_bytes_mut(&mut self, is_expired: bool) -> &mut usize {
-        match is_expired {
-            true => &mut self.open_expired_bytes,
-            false => &mut self.open_bytes,
-        }
     }
 
     /// Takes declined `transfers` out of the queue's order, so that they delay no other and cause no failover.
@@ -453,11 +400,14 @@ impl Backlog {
         matches!(submission.role, Role::Referred(_)) || self.entries.contains_key(&id)
     }
 
+    pub fn find_endpoint(&self, id: RequestId) -> Option<EndpointIndex> {
+        Some(self.submissions.get(&id)?.endpoint)
+    }
+
     pub fn close_submission(&mut self, id: RequestId) -> Option<Submission> {
         let submission = self.submissions.remove(&id)?;
         if matches!(submission.role, Role::Active { .. }) {
-            self.open_count -= 1;
-            *self.get_open_bytes_mut(submission.is_expired) -= submission.byte_count;
+            (self.window).remove_request(submission.byte_count, submission.is_expired);
         }
         Some(submission)
     }
@@ -475,11 +425,15 @@ impl Backlog {
                 _ => {}
             }
         }
-        (self.open_count, self.open_bytes, self.open_expired_bytes) = (0, 0, 0);
+        self.window.clear_requests();
         self.finalized_since = Time::ZERO;
-        // The window stays small, so that an overload does not move to the next validator.
-        let min_window_bytes = MAX_WINDOW_BYTES.min(self.timing.max_block_bytes);
-        self.window_bytes = self.window_bytes.max(min_window_bytes);
+    }
+
+    /// Queues the transfers that await a retry, as resubmissions to a new route.
+    pub fn resubmit_retries(&mut self, outbox: &mut Outbox) {
+        for (_, transfers) in std::mem::take(&mut self.retries) {
+            self.resubmit_transfers(&transfers, outbox);
+        }
     }
 
     /// Cancels the requests of earlier routes, which frees the uplink, and queues their transfers.
@@ -495,12 +449,12 @@ impl Backlog {
         }
     }
 
-    /// Queues the transfers whose retry or resubmission is due. The budget delays a request only if its
-    /// endpoint `is_working` since it was sent; otherwise no validator may finalize its transfers.
+    /// Queues the transfers whose retry or resubmission is due. A request stays with its validator for
+    /// `progress_timeout` after that has finalized an earlier one, but for `MAX_STALL_TIMEOUT` at most.
     /// Returns the endpoints whose canary timed out.
     pub fn requeue_due_transfers(
         &mut self,
-        is_working: impl Fn(EndpointIndex, Time) -> bool,
+        progress_timeout: Duration,
         outbox: &mut Outbox,
     ) -> Vec<EndpointIndex> {
         while let Some((_, transfers)) = self
@@ -512,10 +466,9 @@ impl Backlog {
         let (mut submissions, mut endpoints) = (std::mem::take(&mut self.submissions), Vec::new());
         for submission in submissions.values_mut() {
             let due_at = match submission.role {
-                Role::Draining { resend_at }
-                    if is_working(submission.endpoint, submission.due_at) =>
-                {
-                    resend_at.max(self.budget.get_available_time())
+                Role::Draining { resend_at } if submission.progress_at > Time::ZERO => {
+                    let max_time = submission.waiting_since + MAX_STALL_TIMEOUT;
+                    resend_at.max(max_time.min(submission.progress_at + progress_timeout))
                 }
                 Role::Draining { resend_at } | Role::Canary { resend_at, .. } => resend_at,
                 _ => continue,
@@ -548,8 +501,8 @@ impl Backlog {
         expired.map(|(&id, _)| id).collect()
     }
 
-    /// Copies the oldest request that the active validator has skipped to the first of `rank_standbys`,
-    /// if the budget permits. It counts as skipped once a request that is `margin` newer is finalized.
+    /// Copies the oldest request that the active validator has skipped to the first of `rank_standbys`.
+    /// It counts as skipped once a request that is `margin` newer is finalized.
     /// Each further copy goes to another standby, after twice the margin. Returns whether to call it again.
     pub fn copy_skipped_request(
         &mut self,
@@ -572,7 +525,7 @@ impl Backlog {
             return false;
         };
         let standbys = rank_standbys(holders);
-        if standbys.is_empty() || !outbox.poll_timer(self.budget.get_available_time()) {
+        if standbys.is_empty() {
             return false;
         }
         submission.role = Role::Active { is_copied: true };

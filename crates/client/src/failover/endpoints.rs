@@ -11,8 +11,9 @@ use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
     CANARY_BACKOFF, COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR,
-    MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, RECOVERY_PERIOD, REGION_PENALTY,
-    REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE, estimate_response_time, get_link_delay,
+    MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, RECOVERY_PROBE_INTERVAL,
+    REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE, estimate_response_time,
+    get_link_delay,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -30,8 +31,15 @@ pub(super) struct EndpointState {
     pub probed_at: Option<Time>,
     /// When it last answered a status request, unless it has failed since.
     pub answered_at: Option<Time>,
-    /// When it first answered one after its last failure.
-    connected_at: Time,
+    /// When the last status request that it answered was sent.
+    pub answered_probe_at: Time,
+    /// The window and the decided slot that it last stated.
+    pub window_bytes: Option<usize>,
+    pub decided_slot: Slot,
+    /// When it last stated an impairment, unless it has stated none since.
+    pub impaired_at: Option<Time>,
+    /// When it first stated none after one.
+    pub recovered_at: Option<Time>,
     /// Whether its last answer was at the tip of the chain.
     pub is_current: bool,
     /// `None` until a status request was answered on an open connection.
@@ -70,8 +78,6 @@ pub(super) struct Endpoints {
     pub ranking: Ranking,
     /// The highest slot of any receipt or chain proof.
     pub proved_slot: Slot,
-    /// When any validator last finalized a transfer that had not been moved away from it.
-    pub finalized_at: Time,
     probes: BTreeMap<RequestId, Probe>,
     /// The time through which the fault scores have drained.
     drained_at: Time,
@@ -86,7 +92,11 @@ impl Endpoints {
             proof_failed_at: None,
             probed_at: None,
             answered_at: None,
-            connected_at: Time::ZERO,
+            answered_probe_at: Time::ZERO,
+            window_bytes: None,
+            decided_slot: Slot(0),
+            impaired_at: None,
+            recovered_at: None,
             is_current: false,
             response_time: None,
             needs_canary: false,
@@ -101,7 +111,6 @@ impl Endpoints {
             states: vec![state; regions.len()],
             ranking: Ranking::new(regions),
             proved_slot: Slot(0),
-            finalized_at: Time::ZERO,
             probes: BTreeMap::new(),
             drained_at: Time::ZERO,
         }
@@ -109,15 +118,6 @@ impl Endpoints {
 
     pub fn are_all_unauthorized(&self) -> bool {
         self.states.iter().all(|state| state.is_unauthorized)
-    }
-
-    /// Returns whether `endpoint` may still finalize a request of `since`: it has answered every probe
-    /// from then on, and `finalized_since`, the time of a request that another has finalized, is not much later.
-    pub fn is_working(&self, endpoint: EndpointIndex, since: Time, finalized_since: Time) -> bool {
-        let state = &self.states[endpoint];
-        state.answered_at.is_some()
-            && state.connected_at <= since
-            && finalized_since < since + RECOVERY_PERIOD
     }
 
     pub fn record_receipt(&mut self, now: Time, endpoint: EndpointIndex, slot: Slot) {
@@ -177,13 +177,24 @@ impl Endpoints {
         let (state, regions) = (&self.states[candidate], &self.ranking.regions);
         let is_region_suspected = (self.states.iter().zip(regions))
             .any(|(other, region)| other.needs_canary && *region == regions[candidate]);
-        if state.needs_canary || self.ranking.is_avoided(now, candidate) || !state.is_current {
+        let has_failed = state.needs_canary || self.ranking.is_avoided(now, candidate);
+        if has_failed || !state.is_current || state.impaired_at.is_some() {
             FAILURE_PENALTY
         } else if is_region_suspected {
             REGION_PENALTY
         } else {
             Duration::ZERO
         }
+    }
+
+    /// Returns whether `candidate` states no impairment while `active` does. When a halt ends, each
+    /// validator recovers at about the same time, so a recent recovery does not count.
+    pub fn is_unimpaired_unlike(&self, candidate: EndpointIndex, active: EndpointIndex) -> bool {
+        let state = &self.states[candidate];
+        let settled_at = (state.recovered_at).map(|time| time + RECOVERY_PROBE_INTERVAL / 2);
+        state.answered_at.is_some()
+            && state.impaired_at.is_none()
+            && settled_at < self.states[active].impaired_at
     }
 
     /// Requests the status of `endpoint` at `due_at`, unless such a request is open. Returns whether it did.
@@ -290,6 +301,11 @@ impl Endpoints {
         disconnected
     }
 
+    /// Returns the endpoint of request `id` if that is an open probe.
+    pub fn find_endpoint(&self, id: RequestId) -> Option<EndpointIndex> {
+        Some(self.probes.get(&id)?.endpoint)
+    }
+
     /// Records the result of request `id` if that is an open probe, and returns its endpoint.
     pub fn handle_response(
         &mut self,
@@ -322,9 +338,8 @@ impl Endpoints {
                         state.response_time.unwrap_or(sample),
                         sample,
                     ));
-                } else {
-                    state.connected_at = now;
                 }
+                state.answered_probe_at = probe.sent_at;
                 (state.slot, state.slot_at, state.is_unauthorized) = (slot, now, false);
                 state.is_current = slot >= self.proved_slot.saturating_sub(SLOT_TOLERANCE);
                 // A current answer to the probe that caused a failover shows a lost packet, not a failure.

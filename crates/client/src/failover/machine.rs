@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use delmora_types::api::FlowState;
+
 use super::backlog::{Backlog, MAX_REQUEST_TRANSFER_COUNT, Referral, Role, Submission};
 use super::backoff::Backoff;
 use super::message::{
@@ -11,7 +13,7 @@ use super::message::{
 use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
-use super::timing::{MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing};
+use super::timing::{MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing};
 
 /// Settings of a [`Failover`].
 #[derive(Clone, Debug)]
@@ -36,7 +38,7 @@ pub struct Failover {
     schedule: SendSchedule,
     outbox: Outbox,
     linger_until: Time,
-    /// No request is sent before its end, because the validator is overloaded.
+    /// No request is sent before its end, because the validator has refused transfers.
     overload_backoff: Backoff,
     /// The expired polls that are sent again at the next poll, without the transfers that end until then.
     expired_polls: Vec<(EndpointIndex, Vec<TransferId>, Role)>,
@@ -108,6 +110,21 @@ impl Failover {
         self.outbox.wake_at
     }
 
+    /// Returns whether a submission to `endpoint` should end once that validator is impaired.
+    pub fn needs_impairment_response(&self, endpoint: EndpointIndex) -> bool {
+        endpoint == self.get_active_endpoint()
+            && !self.selector.get_standbys().is_empty()
+            && (self.selector.endpoints.states[endpoint].impaired_at).is_none()
+    }
+
+    /// Records the headers of the response to the submission or status request `id`, before [`Self::handle_response`].
+    pub fn record_flow_state(&mut self, now: Time, id: RequestId, flow_state: FlowState) {
+        let endpoint = self.backlog.find_endpoint(id);
+        if let Some(endpoint) = endpoint.or_else(|| self.selector.endpoints.find_endpoint(id)) {
+            self.selector.record_flow_state(now, endpoint, flow_state);
+        }
+    }
+
     /// Handles the result of request `id`. Returns the transfers that it resolves, each with the
     /// index of its answer.
     pub fn handle_response(
@@ -152,34 +169,48 @@ impl Failover {
                         self.schedule
                             .update_times(submission.due_at, &seal_schedule);
                     }
-                    if answers.contains(&TransferResponse::Overloaded) {
-                        self.start_overload_delay(
-                            submission.due_at,
-                            retry_after.unwrap_or_default(),
-                        );
-                    }
+                    self.update_overload_delay(submission.due_at, &answers, retry_after);
                 }
-                self.handle_answers(submission, &answers)
+                self.handle_answers(id, submission, &answers)
             }
-            (Some(submission), _) => self.handle_answers(submission, &[]),
+            (Some(submission), _) => self.handle_answers(id, submission, &[]),
             (None, _) => Vec::new(),
         }
     }
 
-    fn start_overload_delay(&mut self, sent_at: Time, retry_after: Duration) {
+    /// Pauses after a refusal. A validator that states its window has room again once it resolves a transfer.
+    fn update_overload_delay(
+        &mut self,
+        sent_at: Time,
+        answers: &[TransferResponse],
+        retry_after: Option<Duration>,
+    ) {
         let (now, backoff) = (self.outbox.now, &mut self.overload_backoff);
-        backoff.start_delay(now);
-        // A response that also has receipts arrives long after its refusals.
-        let refused_at = now.min(sent_at + self.timing.slot_interval);
-        backoff.ends_at = backoff
-            .ends_at
-            .max(refused_at + retry_after.min(MAX_RETRY_AFTER));
-        self.backlog.shrink_window();
+        let is_refused = answers.contains(&TransferResponse::Overloaded);
+        if self.selector.get_stated_window_bytes().is_some() {
+            if (answers.iter()).any(|answer| matches!(answer, TransferResponse::Finalized(_))) {
+                backoff.reset_delay();
+            } else if is_refused {
+                backoff.start_delay(now);
+                let next_slot_at = now + self.timing.slot_interval;
+                backoff.ends_at = match self.backlog.window.open_bytes {
+                    0 => backoff.ends_at.min(next_slot_at),
+                    _ => next_slot_at,
+                };
+            }
+        } else if is_refused {
+            backoff.start_delay(now);
+            // A response that also has receipts arrives long after its refusals.
+            let refused_at = now.min(sent_at + self.timing.slot_interval);
+            let delay = retry_after.unwrap_or_default().min(MAX_RETRY_AFTER);
+            backoff.ends_at = backoff.ends_at.max(refused_at + delay);
+        }
     }
 
     /// A transfer without an answer counts as pending.
     fn handle_answers(
         &mut self,
+        request_id: RequestId,
         submission: Submission,
         answers: &[TransferResponse],
     ) -> Vec<(usize, TransferId)> {
@@ -201,8 +232,7 @@ impl Failover {
                 TransferResponse::Finalized(_) | TransferResponse::Refused => {
                     first_attempt_at =
                         first_attempt_at.or_else(|| self.backlog.get_first_attempt_time(id));
-                    self.backlog
-                        .resolve_transfer(now, id, submission.due_at, longest_wait);
+                    (self.backlog).resolve_transfer(id, now.saturating_sub(submission.due_at));
                     resolved.push((index, id));
                 }
                 TransferResponse::Declined if matches!(submission.role, Role::Active { .. }) => {
@@ -223,11 +253,8 @@ impl Failover {
         }
         // The receipt of a repeat shows nothing about the validator's links to its peers.
         let has_new_receipt = receipt_slot > Some(submission.known_slot);
-        if has_new_receipt && submission.role != Role::Redundant {
-            self.selector.endpoints.finalized_at = now;
-        }
-        if matches!(submission.role, Role::Draining { .. }) && has_new_receipt {
-            self.backlog.previous_worked_at = self.backlog.previous_worked_at.and(Some(now));
+        if has_new_receipt {
+            self.backlog.record_progress(now, endpoint, request_id);
         }
         match submission.role {
             Role::Active { is_copied } => {
@@ -274,7 +301,7 @@ impl Failover {
                 self.backlog
                     .resubmit_transfers(&unresolved, &mut self.outbox);
             }
-            // A poll that has expired is renewed, since the budget has not permitted a resubmission.
+            // A poll that has expired is renewed, since its resubmission is not due.
             Role::Draining { .. }
                 if !unresolved.is_empty()
                     && answers.contains(&TransferResponse::Pending)
@@ -334,41 +361,23 @@ impl Failover {
         }
         self.backlog.proved_slot = self.selector.endpoints.proved_slot;
         loop {
-            let (endpoints, finalized_since) =
-                (&self.selector.endpoints, self.backlog.finalized_since);
-            let is_working =
-                |endpoint, since| endpoints.is_working(endpoint, since, finalized_since);
-            for endpoint in (self.backlog).requeue_due_transfers(is_working, &mut self.outbox) {
+            self.backlog.window.stated_bytes = self.selector.get_stated_window_bytes();
+            let timeout = self.selector.get_stall_timeout();
+            for endpoint in (self.backlog).requeue_due_transfers(timeout, &mut self.outbox) {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
             }
             self.send_queued(planned_wake_at);
-            let (waiting_since, open_bytes) =
-                (self.backlog.get_waiting_since(), self.backlog.open_bytes);
-            let has_late_probe = self.selector.has_late_probe(now);
-            let is_stalled_from_start = self.selector.is_stalled_from_start(now);
-            if !self.selector.poll_route(
-                waiting_since,
-                self.backlog.get_oldest_holders(),
-                open_bytes,
-                &mut self.outbox,
-            ) {
+            let is_window_stated = self.backlog.window.stated_bytes.is_some();
+            let is_blocked =
+                (self.backlog).is_blocked(is_window_stated && now < self.overload_backoff.ends_at);
+            self.backlog.window.record_usage(now, is_blocked);
+            if !self.poll_route() {
                 break;
             }
-            if is_stalled_from_start {
-                self.backlog.refund_open_bytes();
-            }
-            self.backlog.previous_worked_at = None;
-            self.drain_route(|_| now);
-            if self
-                .backlog
-                .uplink
-                .record_failover(open_bytes, has_late_probe)
-            {
-                self.backlog.cancel_previous_routes(&mut self.outbox);
-            }
         }
-        let margin = self.selector.latency.max(2 * self.timing.slot_interval)
-            + self.timing.get_queueing_delay(self.backlog.open_bytes);
+        let margin = (self.selector.latency.max(2 * self.timing.slot_interval)
+            + (self.timing).get_queueing_delay(self.backlog.window.open_bytes))
+        .max(self.get_backlog_latency());
         let rank_standbys = |holders| self.selector.rank_standbys(holders);
         while !self.selector.is_chain_backlogged(now)
             && self
@@ -376,6 +385,36 @@ impl Failover {
                 .copy_skipped_request(margin, rank_standbys, &mut self.outbox)
         {}
         std::mem::take(&mut self.outbox.actions)
+    }
+
+    /// Returns whether it replaced the route.
+    fn poll_route(&mut self) -> bool {
+        let (now, previous) = (self.outbox.now, self.get_active_endpoint());
+        let (window, has_late_probe) = (&self.backlog.window, self.selector.has_late_probe(now));
+        let open_bytes = window.open_bytes;
+        if !self.selector.poll_route(
+            self.backlog.get_waiting_since(),
+            self.backlog.get_oldest_holders(),
+            window,
+            &mut self.outbox,
+        ) {
+            let larger = (self.selector).find_larger_window(window.blocked_since, &mut self.outbox);
+            return larger.map(|larger| self.leave_slow_route(larger)).is_some();
+        }
+        self.backlog.clear_progress(previous);
+        self.drain_route(|_| now);
+        if self.get_active_endpoint() != previous {
+            self.backlog.resubmit_retries(&mut self.outbox);
+        }
+        if (self.backlog.window.uplink).record_failover(open_bytes, has_late_probe) {
+            self.backlog.cancel_previous_routes(&mut self.outbox);
+        }
+        true
+    }
+
+    /// Returns the latency that the bank's own backlog explains.
+    fn get_backlog_latency(&self) -> Duration {
+        MAX_BACKLOG_LATENCY * self.backlog.window.is_backlogged(self.outbox.now).into()
     }
 
     fn get_longest_wait(&self) -> Duration {
@@ -394,9 +433,8 @@ impl Failover {
     /// as it usually needs.
     fn leave_working_route(&mut self, endpoint: EndpointIndex) {
         let timeout = self.selector.get_stall_timeout()
-            + self.timing.get_queueing_delay(self.backlog.open_bytes);
+            + (self.timing).get_queueing_delay(self.backlog.window.open_bytes);
         self.selector.start_route(self.outbox.now, endpoint);
-        self.backlog.previous_worked_at = Some(self.outbox.now);
         self.drain_route(|waiting_since| waiting_since + timeout);
     }
 
@@ -430,9 +468,11 @@ impl Failover {
         {
             let wait =
                 (self.get_longest_wait()).min(now.saturating_sub(self.backlog.finalized_since));
+            let (min_limit, open_bytes) =
+                (self.get_backlog_latency(), self.backlog.window.open_bytes);
             if self.backlog.is_next_transfer_new()
                 && let Some(endpoint) =
-                    (self.selector).start_canary(now, wait, self.backlog.open_bytes)
+                    (self.selector).start_canary(now, wait, min_limit, open_bytes)
             {
                 // The active validator is not responsible for this transfer before `resend_at`.
                 let queued_at = self.backlog.find_sendable_time().unwrap_or(now);

@@ -11,12 +11,12 @@ mod machine;
 mod message;
 mod outbox;
 pub(crate) mod ranking;
-mod retry_budget;
 mod selector;
 mod send_queue;
 mod send_schedule;
 pub mod timing;
 mod uplink;
+mod window;
 
 pub use machine::{Failover, FailoverConfig};
 pub use message::{

@@ -5,6 +5,7 @@
 //! faster. So neither a halt of the network nor a failure of the client's own link moves a transfer.
 
 mod canaries;
+mod flow_states;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,10 +18,12 @@ use super::message::{Action, EndpointIndex, Failure, HOME, Time};
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::timing::{
-    COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD,
-    MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, RETURN_BACKOFF,
-    SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_silence_timeout, get_transmission_time,
+    COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, MAX_STALL_TIMEOUT,
+    MIN_GRACE_PERIOD, MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY,
+    RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_silence_timeout,
+    get_transmission_time,
 };
+use super::window::Window;
 
 /// A canary that was finalized.
 struct Canary {
@@ -34,6 +37,8 @@ struct Canary {
 enum FailureKind {
     /// A request failed, or a probe is unanswered. A replacement must answer a probe.
     Unresponsive,
+    /// It states an impairment. A replacement must state none.
+    Impaired,
     /// It resolves no transfer. A replacement must prove that the chain advances.
     Stalled,
 }
@@ -53,6 +58,8 @@ struct Route {
     last_response_at: Time,
     /// When the validator last resolved a transfer that no other validator was asked to finalize.
     resolved_at: Time,
+    /// When it last claimed to have decided further transfers of the bank.
+    progress_claimed_at: Time,
     /// The last sample of its latency.
     last_latency: Duration,
     /// A canary that was faster than the validator's earlier transfers.
@@ -133,13 +140,6 @@ impl Selector {
         now < self.backlog_until || self.find_unproved_stall().is_some()
     }
 
-    /// Returns whether no validator has finalized a transfer during this route, although the chain advances.
-    pub fn is_stalled_from_start(&self, now: Time) -> bool {
-        self.endpoints.finalized_at < self.route.started_at
-            && self.route.searches.contains_key(&FailureKind::Stalled)
-            && !self.is_chain_backlogged(now)
-    }
-
     /// Returns the search of a stall for as long as no standby has proved that the chain advances.
     fn find_unproved_stall(&self) -> Option<&Search> {
         let search = self.route.searches.get(&FailureKind::Stalled);
@@ -160,6 +160,7 @@ impl Selector {
             let shares_fault = regions[standby] == regions[self.route.endpoint];
             (
                 state.answered_at.is_none(),
+                state.impaired_at.is_some(),
                 faster != Some(standby),
                 holders.contains(standby),
                 state.fault_score + FAULT_WEIGHT * shares_fault.into(),
@@ -173,6 +174,7 @@ impl Selector {
         self.route.endpoint != HOME
             && self.return_backoff.ends_at <= now
             && self.endpoints.states[HOME].is_current
+            && self.endpoints.states[HOME].impaired_at.is_none()
             && !self.endpoints.ranking.is_avoided(now, HOME)
     }
 
@@ -237,16 +239,16 @@ impl Selector {
         };
     }
 
-    /// Sends the due probes. The active validator has `open_bytes`, the oldest since `waiting_since`.
+    /// Sends the due probes. The active validator has the requests of `window`, the oldest since `waiting_since`.
     /// Returns whether it replaced the route after a failure.
     pub fn poll_route(
         &mut self,
         waiting_since: Option<Time>,
         holders: EndpointSet,
-        open_bytes: usize,
+        window: &Window,
         outbox: &mut Outbox,
     ) -> bool {
-        let now = outbox.now;
+        let (now, open_bytes) = (outbox.now, window.open_bytes);
         let is_late = waiting_since
             .is_some_and(|since| outbox.poll_timer(since + self.timing.get_late_threshold()));
         let waiting_since = waiting_since.map(|since| since.max(self.route.started_at));
@@ -254,14 +256,15 @@ impl Selector {
         let disconnected = self.endpoints.expire_probes(outbox);
         self.route.is_disconnected |= disconnected.contains(&self.route.endpoint);
         self.update_standbys(outbox);
-        if is_late {
+        if is_late || window.blocked_since.is_some() {
             self.late_at = now;
         } else if now >= self.late_at.max(self.route.started_at) + RECOVERY_PERIOD {
             (self.move_count, self.backlog_until) = (0, Time::ZERO);
             self.move_backoff.reset_delay();
         }
         self.send_periodic_probes(waiting_since, outbox);
-        self.detect_silence(open_bytes, outbox);
+        self.detect_silence(window, outbox);
+        self.detect_impairment(now);
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
         let Some((kind, replacement)) = self.poll_searches(holders, open_bytes, outbox) else {
             return false;
@@ -284,9 +287,10 @@ impl Selector {
 
     fn send_periodic_probes(&mut self, waiting_since: Option<Time>, outbox: &mut Outbox) {
         let (route, endpoints) = (&mut self.route, &mut self.endpoints);
-        let interval = match route.silent_since {
-            Some(_) => RECOVERY_PROBE_INTERVAL,
-            None => IDLE_PROBE_INTERVAL,
+        let is_impaired = endpoints.states[route.endpoint].impaired_at.is_some();
+        let interval = match route.silent_since.is_some() || is_impaired {
+            true => RECOVERY_PROBE_INTERVAL,
+            false => IDLE_PROBE_INTERVAL,
         };
         let mut due_at = endpoints.get_probe_time(route.endpoint, interval);
         if let Some(since) = waiting_since.filter(|_| route.silent_since.is_none()) {
@@ -298,8 +302,8 @@ impl Selector {
         }
         for &standby in &self.standbys {
             let interval = match endpoints.states[standby].answered_at {
-                Some(_) => IDLE_PROBE_INTERVAL,
-                None => RECOVERY_PROBE_INTERVAL,
+                Some(_) if !is_impaired => IDLE_PROBE_INTERVAL,
+                _ => RECOVERY_PROBE_INTERVAL,
             };
             let due_at = endpoints.get_probe_time(standby, interval);
             endpoints.request_status_at(standby, due_at, outbox);
@@ -323,10 +327,11 @@ impl Selector {
         }
     }
 
-    fn detect_silence(&mut self, open_bytes: usize, outbox: &mut Outbox) {
+    fn detect_silence(&mut self, window: &Window, outbox: &mut Outbox) {
         let (route, kind) = (&self.route, FailureKind::Unresponsive);
         let response_time = self.endpoints.states[route.endpoint].get_response_time();
-        let timeout = get_silence_timeout(response_time, open_bytes);
+        let timeout = get_silence_timeout(response_time, window.open_bytes)
+            + self.timing.get_backlog_silence() * window.is_backlogged(outbox.now).into();
         let is_silent =
             (route.silent_since).is_some_and(|since| outbox.poll_timer(since + timeout));
         if is_silent && !route.searches.contains_key(&kind) {
@@ -362,7 +367,9 @@ impl Selector {
         if !route.searches.contains_key(&FailureKind::Stalled) {
             route.stall_timeout = timeout;
         }
-        let is_stalled = outbox.poll_timer(wait_start + route.stall_timeout);
+        let route = &self.route;
+        let is_stalled =
+            outbox.poll_timer(self.extend_wait_start(wait_start) + route.stall_timeout);
         if is_stalled && route.baseline.0 > proved_slot {
             (self.endpoints).request_proof(route.endpoint, route.baseline.0, outbox);
         }
@@ -408,6 +415,21 @@ impl Selector {
                     FailureKind::Stalled => {
                         MIN_GRACE_PERIOD.max(get_transmission_time(open_bytes))
                             + REGION_PENALTY * rank
+                    }
+                    FailureKind::Impaired => {
+                        let probe_at = search.started_at + IMPAIRMENT_SKEW;
+                        let is_unimpaired = endpoints.is_unimpaired_unlike(candidate, active);
+                        if state.answered_probe_at < probe_at {
+                            endpoints.request_status_at(candidate, probe_at, outbox);
+                            continue;
+                        } else if !is_unimpaired {
+                            search.replacement.take_if(|offer| offer.1 == candidate);
+                            continue;
+                        }
+                        // A validator of the same region is probably about to notice the same cut.
+                        let regions = &endpoints.ranking.regions;
+                        REGION_PENALTY * (regions[candidate] == regions[active]).into()
+                            + endpoints.get_penalty(now, candidate)
                     }
                     _ if state.answered_at <= Some(search.started_at) => {
                         endpoints.request_status_at(candidate, Time::ZERO, outbox);

@@ -14,7 +14,7 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(64);
 /// The delay before a transfer that a response left unresolved is sent again.
 pub(super) const REPOLL_DELAY: Duration = Duration::from_millis(100);
-/// The longest `Retry-After` that is obeyed.
+/// The longest `Retry-After` that is obeyed. Beside a stated window it is ignored.
 pub(crate) const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// The delay after a failed request or an `overloaded` answer.
@@ -57,6 +57,13 @@ pub(super) const REGION_PENALTY: Duration = Duration::from_millis(250);
 pub(super) const FAILURE_PENALTY: Duration = Duration::from_millis(750);
 /// The longest time for which a validator may resolve nothing while the chain advances.
 pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// How long a validator's claims of progress can replace receipts.
+pub(super) const MAX_UNPROVED_PROGRESS: Duration = Duration::from_secs(2);
+/// The latency up to which a bank that fills its window blames no validator.
+pub(super) const MAX_BACKLOG_LATENCY: Duration = Duration::from_secs(4);
+/// How much later than the active validator another one may notice the same halt.
+pub(super) const IMPAIRMENT_SKEW: Duration = Duration::from_millis(100);
 
 /// The difference in finalized slots that is normal between healthy validators.
 pub(super) const SLOT_TOLERANCE: u64 = 2;
@@ -153,6 +160,12 @@ impl Timing {
         let queued_bytes = open_bytes.saturating_sub(self.max_block_bytes);
         let slot_bytes = (self.max_block_bytes * 3 / 8).max(1);
         (self.slot_interval).mul_f64(queued_bytes as f64 / slot_bytes as f64)
+    }
+
+    /// Returns how much longer than usual a validator may be silent while the bank fills its window.
+    /// It is probably short of CPU time, and a false alarm would resend that window.
+    pub fn get_backlog_silence(self) -> Duration {
+        2 * self.slot_interval
     }
 
     /// Returns the latency up to which a validator counts as equal to one that took `latency`. Two

@@ -1,6 +1,7 @@
 //! The failover state machine on a virtual clock.
 
 mod comparison;
+mod flow_states;
 mod network;
 mod overload;
 mod slow_links;

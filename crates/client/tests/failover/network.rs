@@ -6,9 +6,10 @@ use std::time::Duration;
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
 use delmora_client::failover::*;
 use delmora_types::Slot;
-use delmora_types::api::SealSchedule;
+use delmora_types::api::{FlowState, Impairment, Progress, SealSchedule};
 
 const SLOT_MS: u64 = 250;
+const TRANSFER_BYTES: usize = 200;
 /// The longest latency at a validator of the bank's region in a healthy network.
 pub const HEALTHY_LATENCY_MS: u64 = 525;
 
@@ -24,6 +25,10 @@ pub enum Behavior {
     Isolated(u64),
     /// Like `OutboundCut`, and claims a slot that does not exist.
     Inflating,
+    /// Like `OutboundCut`, and claims that each slot decides transfers of the bank.
+    ClaimingProgress,
+    /// Works, but states a window of this many bytes.
+    StatingWindow(usize),
     /// Finalizes each slot this many milliseconds late.
     Lagging(u64),
     /// Seals only in one of this many slots.
@@ -42,6 +47,9 @@ struct OpenRequest {
     arrival_ms: u64,
     /// The bytes that still wait for the uplink.
     unsent_bytes: usize,
+    ends_on_impairment: bool,
+    /// The headers of the response.
+    flow_state: FlowState,
     /// The response, and when it reaches the bank.
     response: Option<(u64, Result<Response, Failure>)>,
 }
@@ -50,6 +58,11 @@ pub struct Network {
     pub failover: Failover,
     pub behaviors: Vec<Behavior>,
     pub is_halted: bool,
+    /// Whether the validators send flow control headers, which those of release 0.4.0 do not.
+    has_flow_states: bool,
+    pub impairments: Vec<Option<Impairment>>,
+    /// The time from a slot's finalization to the responses with its receipts.
+    pub receipt_delay_ms: u64,
     /// The next probe of the home validator is retransmitted after 210 ms, or with the next request.
     pub loses_next_probe: bool,
     /// The time from a seal to the slot's finalization.
@@ -74,6 +87,8 @@ pub struct Network {
     /// The finalization time of each sealed slot.
     slot_times_ms: Vec<u64>,
     applied_slots: BTreeMap<TransferId, u64>,
+    /// For each validator, the slots that have its transfers.
+    sealed_slots: Vec<Vec<u64>>,
     unsealed: Vec<BTreeSet<TransferId>>,
     requests: BTreeMap<RequestId, OpenRequest>,
 }
@@ -81,6 +96,11 @@ pub struct Network {
 impl Network {
     /// Returns a network that has run for 3 s. Each letter of `regions` is one endpoint, and the bank is in region `a`.
     pub fn start(regions: &str, interval_ms: u64) -> Self {
+        Self::start_release(regions, interval_ms, true)
+    }
+
+    /// Like [`Self::start`], with validators of release 0.4.0 unless `has_flow_states`.
+    pub fn start_release(regions: &str, interval_ms: u64, has_flow_states: bool) -> Self {
         let mut network = Self {
             failover: Failover::new(FailoverConfig {
                 regions: regions.chars().map(String::from).collect(),
@@ -90,6 +110,10 @@ impl Network {
             }),
             behaviors: vec![Behavior::Honest; regions.len()],
             is_halted: false,
+            has_flow_states,
+            impairments: vec![None; regions.len()],
+            receipt_delay_ms: 0,
+            sealed_slots: vec![Vec::new(); regions.len()],
             loses_next_probe: false,
             agreement_ms: 270,
             batch_capacity: usize::MAX,
@@ -137,8 +161,10 @@ impl Network {
     pub fn submit_transfer(&mut self) -> TransferId {
         let now = Time::from_millis(self.now_ms);
         let id = match self.validity {
-            Some(validity) => (self.failover).add_expiring_transfer(now, now + validity, 200),
-            None => self.failover.add_transfer(now, 200),
+            Some(validity) => {
+                (self.failover).add_expiring_transfer(now, now + validity, TRANSFER_BYTES)
+            }
+            None => self.failover.add_transfer(now, TRANSFER_BYTES),
         };
         self.submission_times_ms.insert(id, self.now_ms);
         self.perform_actions();
@@ -200,9 +226,12 @@ impl Network {
         let previous_ms = self.slot_times_ms.last().copied().unwrap_or(0);
         self.slot_times_ms
             .push(previous_ms.max(self.now_ms + self.agreement_ms));
-        for (unsealed, &behavior) in self.unsealed.iter_mut().zip(&self.behaviors) {
+        for (endpoint, &behavior) in self.behaviors.iter().enumerate() {
             let is_sealed = |id: &TransferId| match behavior {
-                Behavior::Honest | Behavior::Lagging(_) | Behavior::Throttling => true,
+                Behavior::Honest
+                | Behavior::Lagging(_)
+                | Behavior::Throttling
+                | Behavior::StatingWindow(_) => true,
                 Behavior::Intermittent(period) => (self.now_ms / SLOT_MS).is_multiple_of(period),
                 Behavior::Censoring(excluded) | Behavior::Answering(_, Some(excluded)) => {
                     *id != excluded
@@ -213,7 +242,11 @@ impl Network {
                 Behavior::Throttling => 1,
                 _ => self.batch_capacity,
             };
-            for id in unsealed.extract_if(.., is_sealed).take(capacity) {
+            for id in self.unsealed[endpoint]
+                .extract_if(.., is_sealed)
+                .take(capacity)
+            {
+                self.sealed_slots[endpoint].push(self.slot_times_ms.len() as u64);
                 self.applied_slots
                     .entry(id)
                     .or_insert(self.slot_times_ms.len() as u64);
@@ -229,6 +262,13 @@ impl Network {
             .response
             .take_if(|(time_ms, _)| *time_ms <= self.now_ms)
         {
+            if matches!(result, Ok(Response::Submit { .. } | Response::Status(_))) {
+                (self.failover).record_flow_state(
+                    Time::from_millis(self.now_ms),
+                    id,
+                    open.flow_state,
+                );
+            }
             for (_, id) in self
                 .failover
                 .handle_response(Time::from_millis(self.now_ms), id, result)
@@ -246,8 +286,34 @@ impl Network {
         if open.response.is_none() && open.arrival_ms <= self.now_ms {
             let time_ms = self.now_ms + self.one_way_ms[open.endpoint];
             open.response = self.build_response(&open).map(|result| (time_ms, result));
+            if self.has_flow_states && open.response.is_some() {
+                open.flow_state = self.build_flow_state(open.endpoint);
+            }
         }
         self.requests.insert(id, open);
+    }
+
+    /// The window is what the validator finalizes in a second, and a floor.
+    fn build_flow_state(&self, endpoint: EndpointIndex) -> FlowState {
+        let (behavior, finalized_slot) = (self.behaviors[endpoint], self.get_finalized_slot());
+        let mut sealed_slots = self.sealed_slots[endpoint].iter().copied();
+        let decided_slot = match behavior {
+            Behavior::ClaimingProgress => finalized_slot,
+            _ => sealed_slots
+                .rfind(|slot| *slot <= finalized_slot)
+                .unwrap_or(0),
+        };
+        FlowState {
+            window_bytes: Some(match behavior {
+                Behavior::StatingWindow(byte_count) => byte_count,
+                _ => 4 * self.batch_capacity.min(5000) * TRANSFER_BYTES + 8000,
+            }),
+            progress: Some(Progress {
+                finalized_slot: Slot(finalized_slot),
+                decided_slot: Slot(decided_slot),
+            }),
+            impairment: self.impairments[endpoint],
+        }
     }
 
     fn build_response(&self, open: &OpenRequest) -> Option<Result<Response, Failure>> {
@@ -266,16 +332,19 @@ impl Network {
             Request::Proof(required) if required.0 <= slot => Response::Proof(Some(Slot(slot))),
             Request::Proof(_) => (wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(None))?,
             Request::Submit(transfers) => {
+                let receipt_slot = slot.min(self.get_slot_at(self.now_ms - self.receipt_delay_ms));
+                let is_ended = wait >= POLL_TIMEOUT
+                    || open.ends_on_impairment && self.impairments[open.endpoint].is_some();
                 let build_answer = |id: &TransferId| match (behavior, self.applied_slots.get(id)) {
                     (Behavior::Answering(answer, only), _)
                         if only.is_none_or(|only| only == *id) =>
                     {
                         Some(answer)
                     }
-                    (_, Some(&applied)) if applied <= slot => {
+                    (_, Some(&applied)) if applied <= receipt_slot => {
                         Some(TransferResponse::Finalized(Slot(applied)))
                     }
-                    _ => (wait >= POLL_TIMEOUT).then_some(TransferResponse::Pending),
+                    _ => is_ended.then_some(TransferResponse::Pending),
                 };
                 let answers = transfers.iter().map(build_answer).collect::<Option<_>>()?;
                 let seals = (1..=32).map(|index| (self.now_ms / SLOT_MS + index) * SLOT_MS);
@@ -308,7 +377,7 @@ impl Network {
                     }
                     let unsent_bytes = match (self.uplink_bytes_per_ms, &request) {
                         (None, _) => 0,
-                        (_, Request::Submit(transfers)) => 200 * transfers.len(),
+                        (_, Request::Submit(transfers)) => TRANSFER_BYTES * transfers.len(),
                         _ => 1,
                     };
                     let mut arrival_ms = match unsent_bytes {
@@ -333,6 +402,8 @@ impl Network {
                             request,
                             arrival_ms,
                             unsent_bytes,
+                            ends_on_impairment: self.failover.needs_impairment_response(endpoint),
+                            flow_state: FlowState::default(),
                             response: None,
                         },
                     );

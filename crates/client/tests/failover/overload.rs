@@ -6,9 +6,9 @@ use delmora_client::failover::{Failure, HOME, TransferResponse};
 
 use crate::network::{Behavior, Network};
 
-/// Returns the gaps between the requests of one transfer that its only validator refuses.
+/// Returns the gaps between the requests of one transfer that its only validator, of release 0.4.0, refuses.
 fn list_retry_delays_ms(retry_after: Option<Duration>) -> Vec<u64> {
-    let mut network = Network::start("a", 0);
+    let mut network = Network::start_release("a", 0, false);
     network.behaviors[HOME] = Behavior::Answering(TransferResponse::Overloaded, None);
     network.retry_after = retry_after;
     network.submit_transfer();
@@ -49,7 +49,7 @@ fn failovers_past_saturation_resubmit_a_bounded_share() {
 }
 
 #[test]
-fn a_backlog_beyond_the_budget_leaves_a_frozen_validator() {
+fn the_backlog_of_a_halt_leaves_a_frozen_validator() {
     let mut network = Network::start("aab", 10);
     network.is_halted = true;
     network.run_for(12_000);
@@ -66,7 +66,7 @@ fn a_backlog_beyond_the_budget_leaves_a_frozen_validator() {
 
 #[test]
 fn a_refusal_that_arrives_with_late_receipts_pauses_nothing_for_long() {
-    let mut network = Network::start("a", 7);
+    let mut network = Network::start_release("a", 7, false);
     (network.agreement_ms, network.retry_after) = (2000, Some(Duration::from_secs(1)));
     let id = network.submit_transfer();
     network.behaviors[HOME] = Behavior::Answering(TransferResponse::Overloaded, Some(id));
@@ -89,13 +89,12 @@ fn a_transfer_that_alone_is_always_refused_goes_to_a_standby() {
 }
 
 #[test]
-fn the_budget_withholds_no_transfer_that_an_unreachable_validator_got() {
+fn the_transfers_that_unreachable_validators_got_are_sent_again() {
     for (interval_ms, reachable) in [(7, 2), (50, 2), (400, 2), (7, HOME)] {
         let mut network = Network::start("aab", interval_ms);
         network.behaviors.fill(Behavior::Frozen);
         network.run_for(10_000);
         network.drop_open_submissions();
-        // Results this late earn no refund.
         (network.behaviors[reachable], network.agreement_ms) = (Behavior::Honest, 1600);
         let healed_ms = network.now_ms;
         network.drain_transfers();
@@ -104,7 +103,7 @@ fn the_budget_withholds_no_transfer_that_an_unreachable_validator_got() {
     }
 }
 
-/// KB2. Results this late earn no refund, so the retry budget stays exhausted.
+/// KB2.
 #[test]
 fn transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds() {
     let mut network = Network::start("aab", 10);

@@ -15,21 +15,24 @@ impl Selector {
     }
 
     /// Returns an endpoint that is due to get a canary: the recovered home validator, or any standby
-    /// while the active validator is late for no visible reason. That has finalized no transfer of the last `wait`.
+    /// while the active validator is late for no visible reason. That has finalized no transfer of the last `wait`,
+    /// and no latency up to `min_limit` is late.
     pub fn start_canary(
         &mut self,
         now: Time,
         wait: Duration,
+        min_limit: Duration,
         open_bytes: usize,
     ) -> Option<EndpointIndex> {
         let limit = self.timing.get_late_threshold() + self.timing.get_queueing_delay(open_bytes);
-        let is_slow = self.get_current_latency(wait) > limit;
+        let is_slow = self.get_current_latency(wait) > limit.max(min_limit);
         let home = self.is_home_recovered(now).then_some(HOME);
         let standbys = (self.standbys.iter().copied())
             .filter(|&standby| is_slow && !self.endpoints.ranking.is_region_avoided(now, standby));
         let endpoint = home.into_iter().chain(standbys).find(|&endpoint| {
             let state = &self.endpoints.states[endpoint];
             state.answered_at.is_some()
+                && state.impaired_at.is_none()
                 && state.canary_backoff.ends_at <= now
                 && !self.is_chain_backlogged(now)
         })?;

@@ -1,0 +1,93 @@
+//! Flow control: the bytes that may be open at the active validator, which that validator states.
+
+use super::message::Time;
+use super::send_queue::Lane;
+use super::timing::RECOVERY_PERIOD;
+use super::uplink::Uplink;
+
+pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// The window of a validator that states none, as those of release 0.4.0.
+const DEFAULT_WINDOW_BYTES: usize = 4 << 20;
+/// A lower stated window counts as this one.
+const MIN_WINDOW_BYTES: usize = 4 << 10;
+/// The bytes of expired transfers that may be open besides the window. No validator holds them.
+const EXPIRED_WINDOW_BYTES: usize = 2 << 20;
+const MAX_OPEN_REQUEST_COUNT: usize = 960;
+
+/// Returns the window of a validator that last stated `stated_bytes`.
+pub(super) fn get_window_bytes(stated_bytes: Option<usize>) -> usize {
+    stated_bytes.map_or(DEFAULT_WINDOW_BYTES, |bytes| bytes.max(MIN_WINDOW_BYTES))
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    pub stated_bytes: Option<usize>,
+    pub uplink: Uplink,
+    /// The requests at the active validator, and their bytes, the expired ones apart.
+    open_count: usize,
+    pub open_bytes: usize,
+    open_expired_bytes: usize,
+    /// Since when transfers have been waiting for the window without interruption.
+    pub blocked_since: Option<Time>,
+    backlogged_until: Time,
+}
+
+impl Window {
+    fn get_open_bytes_mut(&mut self, is_expired: bool) -> &mut usize {
+        match is_expired {
+            true => &mut self.open_expired_bytes,
+            false => &mut self.open_bytes,
+        }
+    }
+
+    pub fn add_request(&mut self, byte_count: usize, is_expired: bool) {
+        self.open_count += 1;
+        *self.get_open_bytes_mut(is_expired) += byte_count;
+    }
+
+    pub fn remove_request(&mut self, byte_count: usize, is_expired: bool) {
+        self.open_count -= 1;
+        *self.get_open_bytes_mut(is_expired) -= byte_count;
+    }
+
+    /// Forgets the requests of the previous route.
+    pub fn clear_requests(&mut self) {
+        (self.open_count, self.open_bytes, self.open_expired_bytes) = (0, 0, 0);
+        self.blocked_since = None;
+    }
+
+    /// Returns the size limit of the next request of `lane`, or 0 if none may be sent.
+    ///
+    /// A full window opens only once an eighth of it is free. Otherwise each response would release
+    /// a request of its own size, and requests would only ever get smaller.
+    pub fn get_request_bytes(&self, lane: Lane) -> usize {
+        let (window_bytes, open_bytes) = match lane {
+            Lane::Timely => (get_window_bytes(self.stated_bytes), self.open_bytes),
+            Lane::Late => (get_window_bytes(self.stated_bytes) / 2, self.open_bytes),
+            Lane::Expired => (EXPIRED_WINDOW_BYTES, self.open_expired_bytes),
+        };
+        let uplink_bytes = self.uplink.get_window_bytes();
+        let window_bytes = window_bytes.min(uplink_bytes);
+        let free_bytes = window_bytes.saturating_sub(open_bytes);
+        let is_open = free_bytes >= MAX_REQUEST_BYTES.min(window_bytes / 8)
+            && self.open_count < MAX_OPEN_REQUEST_COUNT;
+        match is_open {
+            true => free_bytes.min(MAX_REQUEST_BYTES).min(uplink_bytes / 4),
+            false => 0,
+        }
+    }
+
+    /// Records the state after all permitted requests were sent. `is_blocked` if transfers still wait.
+    pub fn record_usage(&mut self, now: Time, is_blocked: bool) {
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
+        if is_blocked || self.open_bytes > get_window_bytes(self.stated_bytes) / 2 {
+            self.backlogged_until = now + RECOVERY_PERIOD;
+        }
+    }
+
+    /// Returns whether the window was recently over half full. The bank's transfers then wait for
+    /// each other, so their latency is no fault of the validator.
+    pub fn is_backlogged(&self, now: Time) -> bool {
+        now < self.backlogged_until
+    }
+}
