@@ -91,6 +91,34 @@ def test_ctrl_c_interrupts_a_call(start_script, silent_url, tmp_path, call):
         assert float(read_output(process)) < sent_at + 2
 
 
+def test_an_interruption_at_any_call_of_a_follower_loses_no_block(start_script):
+    process = start_script("""
+        def interrupt_call(frame, event, _argument):
+            global remaining_count
+            if event in ("call", "c_return") and frame.f_globals["__name__"].startswith("delmora"):
+                remaining_count -= 1
+                if remaining_count < 0:
+                    time.sleep(0.05)  # A task that has just started takes its block.
+                    raise KeyboardInterrupt
+
+        warnings.filterwarnings("ignore", "coroutine .* was never awaited")
+        client, slots, interruption_count = network.create_client(), [], 0
+        list(client.follow_blocks(3, 3))
+        while len(slots) == interruption_count:
+            follower, remaining_count = client.follow_blocks(1, 3), interruption_count
+            try:
+                sys.setprofile(interrupt_call)
+                block = next(follower)
+                sys.setprofile(None)
+            except KeyboardInterrupt:
+                block = next(follower)
+                interruption_count += 1
+            slots.append(block.header.slot)
+        print(set(slots), interruption_count > 8)
+    """)
+    assert read_output(process) == "{1} True\n"
+
+
 def test_an_interrupted_follower_continues_without_a_gap(start_script):
     process = start_script("""
         import signal

@@ -26,38 +26,47 @@ class AsyncFollower(AsyncIterator[T]):
         self._waiter, self._open_stream, self._next_slot, self._to_slot = waiter, open_stream, from_slot, to_slot
         self._stream: _native.Stream[T] | None = open_stream(from_slot, to_slot)
         self._task: _native.Task[tuple[int, T] | None] | None = None
+        self._result: tuple[int, T] | None = None
         self._lock, self._is_closed = Lock(), False
 
     async def __anext__(self) -> T:
+        while (result := self._result) is None:
+            await self._wait_for_result()
+        # A signal handler runs only at a call or a loop, so none may follow this statement.
+        self._result = None
+        return result[1]
+
+    async def _wait_for_result(self) -> None:
         if self._lock.locked():
             raise RuntimeError("another thread or task is already waiting for this iterator")
         with self._lock:
-            while not self._is_closed:
+            while self._result is None:
+                if self._is_closed:
+                    raise StopAsyncIteration
                 try:
-                    return await self._fetch_item()
+                    await self._fetch_item()
                 except UnavailableError as error:
                     if self._to_slot is not None or isinstance(error, AccessError):
                         raise
                     logger.warning("still waiting for slot %d: %s", self._next_slot, error)
-        raise StopAsyncIteration
 
-    async def _fetch_item(self) -> T:
+    async def _fetch_item(self) -> None:
         if self._stream is None or self._stream.is_inherited():
             self._task, self._stream = None, self._open_stream(self._next_slot, self._to_slot)
-        stream = self._stream
-        task = self._task = self._task or stream.fetch_item()
+        # If an exception loses the task or its result, a new stream starts at `_next_slot`.
+        stream, self._stream = self._stream, None
+        task = self._task or stream.fetch_item()
+        self._stream, self._task = stream, task
         await self._waiter.wait_for_task(task)
-        # If an exception loses the result, a new stream starts at `_next_slot`.
         self._stream = self._task = None
         if (result := task.take_result()) is None or self._is_closed:
             self._is_closed = True
             raise StopAsyncIteration
-        self._stream, self._next_slot = stream, result[0] + 1
-        return result[1]
+        self._stream, self._next_slot, self._result = stream, result[0] + 1, result
 
     async def aclose(self) -> None:
         """End the iteration and release its stream."""
-        self._is_closed, self._stream, self._task = True, None, None
+        self._is_closed, self._stream, self._task, self._result = True, None, None, None
 
 
 class Follower(Iterator[T]):
@@ -67,10 +76,14 @@ class Follower(Iterator[T]):
         self._follower = follower
 
     def __next__(self) -> T:
-        try:
-            return run_coroutine(self._follower.__anext__())
-        except StopAsyncIteration:
-            raise StopIteration from None
+        # It does not run `__anext__`: an interruption on the way back from it would lose the item.
+        while (result := self._follower._result) is None:
+            try:
+                run_coroutine(self._follower._wait_for_result())
+            except StopAsyncIteration:
+                raise StopIteration from None
+        self._follower._result = None
+        return result[1]
 
     def close(self) -> None:
         """End the iteration and release its stream."""
