@@ -163,7 +163,10 @@ def test_statement_lists_sent_and_received_transfers(validator: TlsValidator) ->
 
 
 def test_client_without_a_certificate_is_refused(validator: TlsValidator) -> None:
-    assert validator.send_request(None, "/v1/status") == (None, b"")
+    status, body = validator.send_request(None, "/v1/status")
+    assert status == 403
+    assert b"no client certificate" in body
+    assert validator.send_request(None, "/livez") == (200, b"ok\n")
 
 
 def test_revocation_needs_no_restart(validator: TlsValidator) -> None:

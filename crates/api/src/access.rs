@@ -18,7 +18,7 @@ pub(crate) enum ClientId {
     Member(MemberId),
     /// All other certificates with this subject.
     Subject(String),
-    /// A client without a certificate: plain HTTP, or an incomplete handshake.
+    /// A client without a certificate: plain HTTP, an incomplete handshake or a health check.
     Address(IpAddr),
 }
 

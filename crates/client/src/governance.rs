@@ -223,8 +223,10 @@ impl Client {
             address: address.to_owned(),
         };
         // From a proved slot, so that no validator can obtain a record that becomes valid later.
-        let last_slot: Slot =
-            self.get_finalized_slot().await? + ValidatorAction::MOVE_VALIDITY_SLOTS / 2;
+        // The validity starts after the slot of any change that is in force.
+        let first_slot = (self.get_finalized_slot().await?)
+            .saturating_sub(configuration.get_parameters().window / 2);
+        let last_slot: Slot = first_slot + ValidatorAction::MOVE_VALIDITY_SLOTS;
         let action = ValidatorAction::SetAddress {
             address: address.to_owned(),
             last_slot,

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::http::serve_http;
 use super::pool::ConnectionPool;
+use super::probe::serve_probe;
 use crate::access::ClientId;
 use crate::isolation::socket::Socket;
 use crate::isolation::task_group::{Spawner, TaskGroup};
@@ -71,13 +72,28 @@ impl Handshaker {
     ) {
         let registration = pool.register_handshake(address, socket.clone());
         let accepting = self.acceptor.clone().accept_client(socket.clone());
+        let state = pool.state.clone();
+        let accepting = async move {
+            let (stream, session) = accepting.await?;
+            let Some(session) = session else {
+                // It stays within the thread, the count and the timeout of handshakes.
+                let (group, spawner) = TaskGroup::new();
+                tokio::select! {
+                    () = serve_probe(state, ClientId::Address(address), spawner, stream) => {}
+                    () = group.run_tasks() => {}
+                }
+                return Ok(None);
+            };
+            Ok::<_, io::Error>(Some((stream, session)))
+        };
         let (task, accepted) = accepting.remote_handle();
         self.queue.spawn_task(address, task);
         let closed = socket.closed.clone();
         let handshake = async move {
             let _registration = registration;
             let (stream, session) = match accepted.await {
-                Ok(accepted) => accepted,
+                Ok(Some(accepted)) => accepted,
+                Ok(None) => return,
                 Err(error) => {
                     if let Some(error) = error.get_ref().and_then(|error| error.downcast_ref()) {
                         let (metrics, client) = (&pool.state.metrics, ClientId::Address(address));

@@ -3,5 +3,6 @@
 mod handshake;
 mod http;
 mod pool;
+mod probe;
 mod request;
 pub(crate) mod server;

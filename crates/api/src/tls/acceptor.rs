@@ -76,10 +76,11 @@ impl Acceptor {
     }
 
     /// Performs the handshake. A TLS failure is an error that contains a [`rustls::Error`].
+    /// A client without a certificate has no session.
     pub async fn accept_client(
         self,
         socket: Socket,
-    ) -> io::Result<(Box<TlsStream<Socket>>, Session)> {
+    ) -> io::Result<(Box<TlsStream<Socket>>, Option<Session>)> {
         let verified_at_seconds = UnixTime::now().as_secs() as i64;
         let mut trust = self.trust.subscribe();
         let server_key = SingleCertAndKey::from(self.server_key.borrow().key.clone());
@@ -96,7 +97,9 @@ impl Acceptor {
         let mut stream = TlsAcceptor::from(Arc::new(config)).accept(socket).await?;
         let (_, connection) = stream.get_mut();
         connection.set_buffer_limit(Some(SEND_BUFFER_BYTES));
-        let chain = connection.peer_certificates().unwrap_or_default().to_vec();
+        let Some(chain) = connection.peer_certificates().map(<[_]>::to_vec) else {
+            return Ok((Box::new(stream), None));
+        };
         let identity = read_identity(&chain)
             .map_err(|cause| io::Error::other(rustls::Error::General(cause.to_string())))?;
         let session = Session {
@@ -105,7 +108,7 @@ impl Acceptor {
             trust,
             verified_at_seconds,
         };
-        Ok((Box::new(stream), session))
+        Ok((Box::new(stream), Some(session)))
     }
 }
 
@@ -163,11 +166,11 @@ impl Session {
 /// Returns the `reason` label of a connection that ends with `error`.
 pub(crate) fn get_failure_reason(error: &rustls::Error) -> &'static str {
     use CertificateError::{Expired, ExpiredContext, Revoked};
-    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    use rustls::Error::{AlertReceived, InvalidCertificate};
     match error {
         InvalidCertificate(Expired | ExpiredContext { .. }) => "certificate_expired",
         InvalidCertificate(Revoked) => "certificate_revoked",
-        InvalidCertificate(_) | NoCertificatesPresented => "certificate_invalid",
+        InvalidCertificate(_) => "certificate_invalid",
         AlertReceived(_) => "rejected_by_client",
         _ => "handshake_failed",
     }

@@ -66,6 +66,11 @@ fn convert_error(error: webpki::Error) -> CertificateError {
 }
 
 impl ClientCertVerifier for ClientVerifier {
+    /// A connection without a certificate gets no session, and only the health checks.
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &self.authorities.subjects
     }

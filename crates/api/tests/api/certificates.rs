@@ -38,10 +38,11 @@ async fn tls_requires_a_client_certificate_from_the_configured_authority() {
         );
     }
     let anonymous = authority.configure_client().http1_only().build().unwrap();
+    let response = fixture.get_as(&anonymous, "/v1/status").await.unwrap();
+    assert_eq!(response.status(), 403);
     let foreign = Authority::new().issue_credential(&["auditor"]);
     let expired = authority.issue_expiring(&["auditor"], SystemTime::now() - YEAR);
     for (client, alert) in [
-        (anonymous, "CertificateRequired"),
         (build_http1_client(foreign.pem), "UnknownCA"),
         (build_http1_client(expired.pem), "CertificateExpired"),
     ] {
@@ -50,6 +51,36 @@ async fn tls_requires_a_client_certificate_from_the_configured_authority() {
     }
     fixture.wait_for_closures("certificate_invalid", 2).await;
     fixture.wait_for_closures("certificate_expired", 1).await;
+}
+
+#[tokio::test]
+async fn a_client_without_a_certificate_gets_only_the_status_of_the_health_checks() {
+    let authority = Authority::new();
+    let fixture = authority.start_server(Limits::default()).await;
+    let builders = [
+        authority.configure_client(),
+        authority.configure_client().http1_only(),
+    ];
+    for builder in builders {
+        fixture.backend.ledger.lock().unready_reason = None;
+        let client = builder.pool_max_idle_per_host(0).build().unwrap();
+        for (path, status) in [
+            ("/livez", 200),
+            ("/readyz", 200),
+            ("/metrics", 403),
+            ("/v1/blocks", 403),
+        ] {
+            assert_eq!(
+                fixture.get_as(&client, path).await.unwrap().status(),
+                status,
+                "{path}"
+            );
+        }
+        fixture.backend.ledger.lock().unready_reason = Some("validator 7 is silent".into());
+        let response = fixture.get_as(&client, "/readyz").await.unwrap();
+        assert_eq!(response.status(), 503);
+        assert!(!response.text().await.unwrap().contains("validator 7"));
+    }
 }
 
 #[tokio::test]

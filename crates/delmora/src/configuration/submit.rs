@@ -18,6 +18,7 @@ use super::baseline::fetch_baseline;
 use super::show::describe_progress;
 use crate::banking::{NetworkArguments, run_until_interrupt};
 
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The polls cover two status periods of 100 validators.
 const MARGIN_POLL_COUNT: u32 = 9;
 const MARGIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -58,6 +59,9 @@ pub struct SuspendArguments {
 pub struct AddressArguments {
     /// The host:port at which peers will reach the validator.
     address: String,
+    /// Do not connect to the address first: the validator moves later, or only its peers reach it.
+    #[arg(long)]
+    skip_probe: bool,
     /// The validator's key file.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
@@ -187,10 +191,24 @@ pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
     })
 }
 
+/// Fails unless `address` accepts a connection.
+async fn probe_address(address: &str) -> Result<()> {
+    let connecting = tokio::time::timeout(PROBE_TIMEOUT, tokio::net::TcpStream::connect(address));
+    let result = connecting
+        .await
+        .unwrap_or_else(|timeout| Err(timeout.into()));
+    result.map(drop).with_context(|| {
+        format!("cannot connect to {address}, so nothing was changed; start the validator there first, or pass --skip-probe")
+    })
+}
+
 pub fn run_set_address(arguments: AddressArguments) -> Result<()> {
     check_address(&arguments.address)?;
     let secret_key = SecretKey::load(&arguments.key_file)?;
     print_activations(&arguments.network.load_network()?, 0, async |client| {
+        if !arguments.skip_probe {
+            probe_address(&arguments.address).await?;
+        }
         Ok(client
             .set_validator_address(&secret_key, &arguments.address)
             .await?)

@@ -173,9 +173,14 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
         format!("configuration set-address {address} --key-file key-3.json --config member.toml")
     };
     assert_prints(path, &set_address(&address), "(configuration 2)");
-    assert_fails_with(
+    assert_prints(
         path,
         &set_address(&address.replace(':', ":0")),
+        "(configuration 3)",
+    );
+    assert_fails_with(
+        path,
+        &set_address(&address.replace(':', ":00")),
         "cannot change it alone before slot",
     );
     assert_prints(
@@ -186,7 +191,7 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
             &format!("--move-validator 3,eu-west,{address}"),
             1..4,
         ),
-        "(configuration 3)",
+        "(configuration 4)",
     );
     assert_prints(
         path,

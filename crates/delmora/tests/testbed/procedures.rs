@@ -215,7 +215,12 @@ fn a_validator_votes_after_it_moves_to_another_port() {
     let set_address = format!(
         "configuration set-address {new_address} --key-file key-2.json --config member.toml"
     );
-    assert_prints(path, &set_address, "(configuration 1)");
+    assert_fails_with(path, &set_address, "so nothing was changed");
+    assert_prints(
+        path,
+        &format!("{set_address} --skip-probe"),
+        "(configuration 1)",
+    );
     assert!(validators.remove(2).stop_with(Signal::SIGTERM));
     let config_path = hosts[2].directory.join("validator.toml");
     let config = fs::read_to_string(&config_path).unwrap();

@@ -38,7 +38,7 @@ pub enum ValidatorAction {
 impl ValidatorAction {
     /// How long a signed [`ValidatorAction::SetAddress`] can be valid.
     pub const MOVE_VALIDITY_SLOTS: u64 = 14_400;
-    /// The least distance between two address changes that a validator makes alone. It exceeds the
+    /// A validator changes its address alone once in this many slots, and from version 4 on once more. It exceeds the
     /// validity, which prevents replays, and it limits the proofs that clients must follow.
     pub const MOVE_INTERVAL_SLOTS: u64 = 345_600;
 

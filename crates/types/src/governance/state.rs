@@ -43,7 +43,7 @@ pub(crate) struct GovernanceSnapshot {
     validator_change: Option<ValidatorChange>,
     /// The shares of the configurations whose key was generated over the chain.
     coin_shares: Vec<EncryptedShares>,
-    /// The slot in which each validator last changed its own address.
+    /// The slot in which each validator last changed its own address, or one interval after its previous value if that is later.
     move_slots: BTreeMap<ValidatorIndex, Slot>,
 }
 

@@ -154,6 +154,25 @@ fn own_suspensions_and_moves_cannot_be_forged_or_replayed() {
 }
 
 #[test]
+fn a_validator_can_undo_one_change_of_its_address() {
+    let mut chain = Chain::new(4, Some(100_000));
+    let mut records = Vec::new();
+    for (slot, address) in [(1, "host:1"), (2, "host:2"), (3, "host:3")] {
+        let action = ValidatorAction::SetAddress {
+            address: address.into(),
+            last_slot: Slot(slot) + ValidatorAction::MOVE_VALIDITY_SLOTS,
+        };
+        records.push(action.sign(&chain.network_id, ValidatorIndex(2), &chain.keys[2]));
+    }
+    for record in &records[..2] {
+        chain.append_block(vec![record.to_batch()]);
+    }
+    (records.iter()).for_each(|record| chain.assert_skipped(record, "cannot change it alone"));
+    let latest = chain.get_governance().get_latest();
+    assert_eq!(latest.get_validators()[2].address, "host:2");
+}
+
+#[test]
 fn version_1_switches_in_the_slot_of_its_change_and_keeps_its_ids() {
     let mut chain = Chain::new(4, None);
     let build_batch = |expires_at_ms| {

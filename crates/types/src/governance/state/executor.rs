@@ -225,10 +225,17 @@ impl<'a> Executor<'a> {
                 "last_slot",
                 "slot {slot} is outside {first_slot}..={last_slot}"
             );
-            let next_slot = (self.state.move_slots.get(&sender))
-                .map_or(Slot(0), |slot| *slot + ValidatorAction::MOVE_INTERVAL_SLOTS);
+            let interval = ValidatorAction::MOVE_INTERVAL_SLOTS;
+            let charged_slot = self.state.move_slots.get(&sender).copied();
+            // From version 4 on, a second change can undo a wrong one. Its validity starts after
+            // the first, so no earlier record can be replayed.
+            let (record_slot, next_slot) = match self.contents.get_rules().has_permanent_ids() {
+                true => (first_slot, charged_slot.map(Slot::next)),
+                false => (slot, charged_slot.map(|slot| slot + interval)),
+            };
+            let next_slot = next_slot.unwrap_or_default();
             ensure!(
-                next_slot <= slot,
+                next_slot <= record_slot,
                 "address",
                 "validator {sender} cannot change it alone before slot {next_slot}"
             );
@@ -240,7 +247,10 @@ impl<'a> Executor<'a> {
             check_location(&validator.region, &address)?;
             verify_signature(Some(validator.public_key), &message, signature)?;
             validator.address = address;
-            self.state.move_slots.insert(sender, slot);
+            self.state.move_slots.insert(
+                sender,
+                charged_slot.map_or(slot, |charged| slot.max(charged + interval)),
+            );
             return Ok(());
         }
         let is_reveal = matches!(action, ValidatorAction::Reveal { .. });
