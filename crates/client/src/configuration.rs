@@ -19,12 +19,14 @@ use crate::pool::Pool;
 pub(crate) const MIN_PROTOCOL_VERSION: u32 = 3;
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Returns whether `result` has a proof whose signers may have retired over [`SYNCHRONIZATION_INTERVAL`]
+/// Returns whether one of `results` has a proof whose signers may have retired over [`SYNCHRONIZATION_INTERVAL`]
 /// ago. A quorum certifies a receipt's timestamp, whereas an absence has none.
-pub(crate) fn may_be_from_ended_set(result: &TransferResult) -> bool {
+pub(crate) fn may_be_from_ended_set(results: &[TransferResult]) -> bool {
     let start_ms = get_unix_time_ms().saturating_sub(SYNCHRONIZATION_INTERVAL.as_millis() as u64);
-    result.absence.is_some()
-        || (result.receipt.iter()).any(|receipt| receipt.header.timestamp_ms < start_ms)
+    results.iter().any(|result| {
+        result.absence.is_some()
+            || (result.receipt.iter()).any(|receipt| receipt.header.timestamp_ms < start_ms)
+    })
 }
 
 impl Pool {

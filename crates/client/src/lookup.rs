@@ -20,6 +20,7 @@ use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
 use crate::id_state::IdState;
 use crate::pool::Pool;
+use crate::result_verifier::ResultVerifier;
 use crate::results::decode_results;
 use crate::tip::wait_for_endpoint_tip;
 use crate::{Error, LookupKey};
@@ -178,8 +179,9 @@ async fn request_lookups(
 ) -> Result<Vec<IdState>, RequestError> {
     let mut results = request_results(pool, endpoint, keys, true).await?;
     let verify_results = || -> delmora_types::Result<Vec<_>> {
+        let mut verifier = ResultVerifier::new(&pool.verifier);
         (keys.iter().zip(&mut results))
-            .map(|(key, result)| pool.verifier.accept_result((*key).into(), None, result))
+            .map(|(key, result)| verifier.accept_result((*key).into(), None, result))
             .collect()
     };
     let verdicts = pool.verify_response(endpoint, verify_results).await?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use delmora_types::api::{EvidenceVerifier, TransferResult, TransferStatus, Verdict};
+use delmora_types::api::EvidenceVerifier;
 use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, FinalizedBlock, Genesis,
@@ -349,29 +349,6 @@ impl ProofVerifier {
             }
         }
         Ok(())
-    }
-
-    /// Returns what `result` proves about `claim`, whose body is `submitted` if known. See [`Self::accept_slot_proof`].
-    pub(crate) fn accept_result(
-        &self,
-        claim: AbsenceClaim,
-        submitted: Option<&Transfer>,
-        result: &mut TransferResult,
-    ) -> Result<Option<Verdict>> {
-        if let Some(receipt) = &mut result.receipt {
-            self.accept_slot_proof(&mut receipt.slot_proof)?;
-        }
-        let submitted = submitted.map(Transfer::as_ref);
-        match result.verify_claim(claim, submitted, self) {
-            // Release 0.4.0 serves `f + 1` attestations. They prove nothing (T1), and show no fault either.
-            Err(error @ Error::NoQuorum { .. }) if result.absence.is_some() => {
-                (result.absence, result.is_whole_id) = (None, false);
-                result.status = TransferStatus::Indeterminate;
-                result.reason = Some(format!("it states the expiry, but {error}"));
-                result.verify_claim(claim, submitted, self)
-            }
-            verdict => verdict,
-        }
     }
 
     /// Returns a verified proof of `slot`, once the cache has one.

@@ -8,6 +8,7 @@ use delmora_types::{
 };
 
 use crate::Error;
+use crate::request_body::BundleMember;
 
 /// Returns the `expires_at_ms` of a payment dated `date_ms`, as `delmora transfer submit --date` signs it.
 ///
@@ -66,13 +67,17 @@ pub fn sign_transfers<'a>(
         encode_unsigned(&body)
     };
     let mut results: Vec<_> = bodies.into_iter().map(prepare_body).collect();
-    let unsigned = results.iter_mut().flatten().map(|transfer| {
-        (
-            get_secret_key(transfer.as_ref().get_debtor_member()),
-            transfer,
-        )
+    let list_item = |(index, result): (usize, &'_ Result<Transfer, Error>)| {
+        Some((index, result.as_ref().ok()?.clone()))
+    };
+    let unsigned = Vec::from_iter(results.iter().enumerate().filter_map(list_item));
+    let items = unsigned.iter().map(|(index, transfer)| {
+        let secret_key = get_secret_key(transfer.as_ref().get_debtor_member());
+        (*index, transfer, secret_key)
     });
-    sign_in_place(unsigned.collect(), configuration);
+    BundleMember::create_bundles(items.collect(), |index, member| {
+        results[index] = Ok(member.get_signed_transfer(&configuration.get_network_id()));
+    });
     results
 }
 
@@ -83,7 +88,7 @@ fn get_key(body: &TransferBody) -> TransferKey {
     }
 }
 
-/// Validates `body` and attaches a signature of zeros, which [`sign_in_place`] replaces.
+/// Validates `body` and attaches a signature of zeros.
 pub(crate) fn encode_unsigned(body: &TransferBody) -> Result<Transfer, Error> {
     let transfer = body
         .with_signature(Signature([0; 64]))
@@ -99,23 +104,6 @@ pub(crate) fn require_deadline(transfer: &Transfer) -> Result<(), Error> {
         ));
     }
     Ok(())
-}
-
-/// Signs each transfer with its key, in bundles.
-pub(crate) fn sign_in_place(
-    mut items: Vec<(&SecretKey, &mut Transfer)>,
-    configuration: &Configuration,
-) {
-    let get_debtor = |item: &(&SecretKey, &mut Transfer)| item.1.as_ref().get_debtor_member();
-    items.sort_by_key(get_debtor);
-    for group in items.chunk_by_mut(|a, b| get_debtor(a) == get_debtor(b) && a.0 == b.0) {
-        let bodies = Vec::from_iter(group.iter().map(|item| item.1.as_ref().to_body()));
-        let signed = TransferBody::sign_all(&bodies, &configuration.get_network_id(), group[0].0)
-            .expect("the bodies are well formed and have one debtor");
-        for (item, transfer) in group.iter_mut().zip(signed) {
-            *item.1 = transfer;
-        }
-    }
 }
 
 /// Fails for a transfer that must not reach any validator. Its signature is not checked.

@@ -13,6 +13,7 @@ use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{EndpointIndex, Response, TransferResponse};
 use crate::id_state::IdState;
 use crate::pool::Pool;
+use crate::result_verifier::ResultVerifier;
 use crate::results::decode_results;
 
 /// What one validator's result shows about one transfer.
@@ -122,14 +123,14 @@ async fn verify_results(
     results: &mut [TransferResult],
 ) -> Result<Vec<Option<Verdict>>, RequestError> {
     let verify = |results: &mut [TransferResult]| -> delmora_types::Result<Vec<_>> {
+        let mut verifier = ResultVerifier::new(&pool.verifier);
         (transfers.iter().zip(results))
             .map(|(transfer, result)| {
-                pool.verifier
-                    .accept_result(transfer.as_ref().into(), Some(transfer), result)
+                verifier.accept_result(transfer.as_ref().into(), Some(transfer), result)
             })
             .collect()
     };
-    if results.iter().any(may_be_from_ended_set) {
+    if may_be_from_ended_set(results) {
         pool.synchronize_configuration().await;
     }
     let verdicts = pool.verify_response(endpoint, || verify(results)).await?;

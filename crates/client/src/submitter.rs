@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{IdKind, MemberId, SecretKey, Transfer};
+use delmora_types::{Hash, IdKind, MemberId, SecretKey, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -14,13 +14,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::failover::transfer_map::TransferMap;
 use crate::failover::{
     AbandonReason, Action, Counters, EndpointIndex, Failover, FailoverConfig, Request, RequestId,
     Response, TransferId, TransferResponse,
 };
 use crate::id_state::IdState;
 use crate::pool::Pool;
-use crate::signing::sign_in_place;
+use crate::request_body::{BundleMember, RequestItem};
 use crate::slots::request_proof;
 use crate::submit_request::{VerifiedResponse, VerifiedResult, send_transfers};
 use crate::{ClientConfig, Error};
@@ -60,6 +61,8 @@ impl Attempt {
 struct Entry {
     attempt: Attempt,
     callback: Callback,
+    /// It replaces the unsigned transfer of `attempt` from the first request on.
+    bundle_member: Option<BundleMember>,
 }
 
 /// The handle of the submitter's task, which ends when every handle is dropped and every attempt has ended.
@@ -80,7 +83,12 @@ impl AttemptQueue {
 
     pub fn submit_attempt(&self, attempt: Attempt, callback: Callback) {
         let byte_size = attempt.transfer.as_ref().get_charged_size();
-        match self.sender.send(Entry { attempt, callback }) {
+        let entry = Entry {
+            attempt,
+            callback,
+            bundle_member: None,
+        };
+        match self.sender.send(entry) {
             Ok(()) => self.shared.add_unsent_bytes(byte_size),
             Err(mpsc::error::SendError(entry)) => {
                 (entry.callback)(entry.attempt, Err(Error::Closed))
@@ -130,11 +138,12 @@ struct Submitter {
     pool: Arc<Pool>,
     shared: Arc<SharedState>,
     failover: Failover,
+    network_id: Hash,
     origin: Instant,
     submit_timeout: Duration,
     /// The debtor of the last request, whose window the probes ask for.
     member: Option<MemberId>,
-    entries: HashMap<TransferId, Entry>,
+    entries: TransferMap<Entry>,
     /// For each unresolved transfer that a validator has declined.
     declines: HashMap<TransferId, Declines>,
     requests: HashMap<RequestId, (EndpointIndex, Request, AbortHandle)>,
@@ -155,13 +164,14 @@ impl Submitter {
             submit_timeout: config.submit_timeout,
         });
         Self {
+            network_id: pool.verifier.get_genesis().get_network_id(),
             pool,
             shared,
             failover,
             origin: Instant::now(),
             submit_timeout: config.submit_timeout,
             member: None,
-            entries: HashMap::new(),
+            entries: TransferMap::default(),
             declines: HashMap::new(),
             requests: HashMap::new(),
             tasks: JoinSet::new(),
@@ -190,8 +200,12 @@ impl Submitter {
                 self.handle_result(joined.ok());
             }
             self.shared.unsent_bytes.store(0, Relaxed);
-            while let Ok(entry) = submissions.try_recv() {
-                self.add_entry(entry);
+            // Arrivals during the loop wait, so that a fast caller cannot keep requests from being sent.
+            for _ in 0..submissions.len() {
+                submissions
+                    .try_recv()
+                    .into_iter()
+                    .for_each(|entry| self.add_entry(entry));
             }
             for action in self.failover.poll_actions(self.origin.elapsed()) {
                 self.perform_action(action);
@@ -223,13 +237,26 @@ impl Submitter {
             entry.attempt.transfer.as_ref().get_charged_size(),
         );
         let id = (self.failover).add_expiring_transfer(submitted_at, deadline, byte_size);
-        self.entries.insert(id, entry);
+        self.entries.push_value(id, entry);
     }
 
     fn finish_entry(&mut self, id: TransferId, result: Result<IdState, Error>) {
-        let entry = self.entries.remove(&id).expect("each transfer ends once");
-        self.declines.remove(&id);
+        self.adopt_signature(id);
+        let entry = (self.entries.remove_value(id)).expect("each transfer ends once");
+        if !self.declines.is_empty() {
+            self.declines.remove(&id);
+        }
         (entry.callback)(entry.attempt, result);
+    }
+
+    /// Replaces the unsigned transfer of `id` by the signed one that was sent, if any.
+    fn adopt_signature(&mut self, id: TransferId) {
+        if let Some(entry) = self.entries.get_mut(id)
+            && let Some(member) = entry.bundle_member.take()
+        {
+            entry.attempt.transfer = member.get_signed_transfer(&self.network_id);
+            entry.attempt.is_signed = true;
+        }
     }
 
     fn perform_action(&mut self, action: Action) {
@@ -254,7 +281,7 @@ impl Submitter {
                     AbandonReason::Timeout => Err(Error::Timeout {
                         timeout: self.submit_timeout,
                         last_failure: (self.pool)
-                            .describe_last_failure(self.entries[&id].attempt.submitted_at),
+                            .describe_last_failure(self.entries[id].attempt.submitted_at),
                     }),
                     AbandonReason::Declined => self.explain_declines(id),
                     AbandonReason::Unauthorized => Err(Error::Unauthorized {
@@ -268,7 +295,8 @@ impl Submitter {
 
     fn explain_declines(&mut self, id: TransferId) -> Result<IdState, Error> {
         let declines = self.declines.remove(&id).unwrap_or_default();
-        let transfer = &self.entries[&id].attempt.transfer;
+        self.adopt_signature(id);
+        let transfer = &self.entries[id].attempt.transfer;
         Err(
             match self.pool.verifier.find_rejection_reason(transfer, true) {
                 Some(reason) => Error::Rejected { reason },
@@ -290,26 +318,29 @@ impl Submitter {
         )
     }
 
-    /// Returns the transfers of a request, after signing those that are sent for the first time.
-    fn collect_transfers(&mut self, ids: &[TransferId]) -> Vec<Transfer> {
-        let get_attempt = |id| &self.entries[id].attempt;
-        let mut transfers = Vec::from_iter(ids.iter().map(|id| get_attempt(id).transfer.clone()));
-        let unsigned = (ids.iter().map(get_attempt).zip(&mut transfers))
-            .filter(|(attempt, _)| !attempt.is_signed)
-            .filter_map(|(attempt, transfer)| Some((attempt.secret_key.as_ref()?, transfer)));
-        sign_in_place(unsigned.collect(), &self.pool.verifier.get_configuration());
-        for (id, transfer) in ids.iter().zip(&transfers) {
-            let attempt = &mut self
-                .entries
-                .get_mut(id)
-                .expect("only open transfers are sent")
-                .attempt;
-            if !attempt.is_signed {
-                attempt.transfer = transfer.clone();
-            }
-            (attempt.is_signed, attempt.is_sent) = (true, true);
+    /// Returns the transfers of a request, after bundling those that are sent for the first time.
+    fn collect_items(&mut self, ids: &[TransferId]) -> Vec<RequestItem> {
+        let unsigned = ids.iter().filter_map(|&id| {
+            let (entry, attempt) = (&self.entries[id], &self.entries[id].attempt);
+            let is_unsigned = !attempt.is_signed && entry.bundle_member.is_none();
+            let secret_key = attempt.secret_key.as_ref().filter(|_| is_unsigned)?;
+            Some((id, &attempt.transfer, secret_key))
+        });
+        let mut members = Vec::new();
+        BundleMember::create_bundles(unsigned.collect(), |id, member| members.push((id, member)));
+        const REASON: &str = "only unresolved transfers are sent";
+        for (id, member) in members {
+            self.entries.get_mut(id).expect(REASON).bundle_member = Some(member);
         }
-        transfers
+        let build_item = |&id: &TransferId| {
+            let entry = self.entries.get_mut(id).expect(REASON);
+            entry.attempt.is_sent = true;
+            match &entry.bundle_member {
+                Some(member) => RequestItem::Bundled(member.clone()),
+                None => RequestItem::Signed(entry.attempt.transfer.clone()),
+            }
+        };
+        ids.iter().map(build_item).collect()
     }
 
     fn send_request(&mut self, id: RequestId, endpoint: EndpointIndex, request: Request) {
@@ -321,10 +352,15 @@ impl Submitter {
         };
         let task = match request {
             Request::Submit(ref ids) => {
-                let transfers = self.collect_transfers(ids);
-                self.member = Some(transfers[0].as_ref().get_debtor_member());
+                let (items, network_id) = (self.collect_items(ids), self.network_id);
+                let first_transfer = self.entries[ids[0]].attempt.transfer.as_ref();
+                self.member = Some(first_transfer.get_debtor_member());
                 let needs_response = self.failover.needs_impairment_response(endpoint);
                 self.tasks.spawn(async move {
+                    let transfers = items
+                        .into_iter()
+                        .map(|item| item.into_transfer(&network_id));
+                    let transfers = transfers.collect();
                     (
                         id,
                         send_transfers(&pool, endpoint, transfers, needs_response).await,
@@ -401,7 +437,7 @@ impl Submitter {
             VerifiedResult::Forbidden { reason } => (None, reason),
             _ => return,
         };
-        let Some(entry) = self.entries.get(&id) else {
+        let Some(entry) = self.entries.get(id) else {
             return;
         };
         let is_unmigrated = status == Some(TransferStatus::Unmigrated);

@@ -4,6 +4,7 @@
 //! bundled [`Transfer`] is a run of one body, so it is stored and retried like any other.
 
 mod run;
+mod signing;
 
 use std::sync::OnceLock;
 
@@ -179,12 +180,7 @@ impl UnsignedBundle {
             transfer_count: self.bodies.len() as u8,
             signature,
         };
-        let bodies = self.bodies.iter().zip(0..);
-        bodies
-            .map(|(body, index)| {
-                header.encode_transfer(index, &self.tree.list_siblings(index.into()), body)
-            })
-            .collect()
+        header.encode_bundle(&self.tree, &self.bodies)
     }
 }
 

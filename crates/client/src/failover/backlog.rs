@@ -11,6 +11,7 @@ use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::send_queue::{Lane, QueuedTransfer, SendQueue};
 use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing};
+use super::transfer_map::TransferMap;
 use super::window::Window;
 
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
@@ -84,7 +85,7 @@ pub(super) struct Backlog {
     /// The latest `waiting_since` of a request that the active validator has finalized.
     pub finalized_since: Time,
     /// Every unresolved transfer, except those of referred requests.
-    entries: BTreeMap<TransferId, Entry>,
+    entries: TransferMap<Entry>,
     transfer_count: u64,
     pub queue: SendQueue,
     /// Transfers that return to the queue at a time. The times ascend.
@@ -100,7 +101,7 @@ impl Backlog {
             timing,
             proved_slot: Slot(0),
             finalized_since: Time::ZERO,
-            entries: BTreeMap::new(),
+            entries: TransferMap::default(),
             transfer_count: 0,
             queue: SendQueue::default(),
             retries: VecDeque::new(),
@@ -117,7 +118,7 @@ impl Backlog {
     ) -> TransferId {
         let id = TransferId(self.transfer_count);
         self.transfer_count += 1;
-        self.entries.insert(
+        self.entries.push_value(
             id,
             Entry {
                 byte_size,
@@ -137,7 +138,7 @@ impl Backlog {
 
     /// Removes a transfer that has ended, and returns its size if it was still unresolved.
     fn remove_transfer(&mut self, id: TransferId) -> Option<usize> {
-        let entry = self.entries.remove(&id)?;
+        let entry = self.entries.remove_value(id)?;
         self.queue.remove_transfer(id, entry.deadline);
         Some(entry.byte_size)
     }
@@ -172,7 +173,7 @@ impl Backlog {
     /// Restarts the wait of a transfer at its first `overloaded` answer, since newer ones may
     /// have passed it. Further answers do not, so that they cannot hold it for ever.
     pub fn record_overload(&mut self, now: Time, id: TransferId) {
-        if let Some(entry) = self.entries.get_mut(&id)
+        if let Some(entry) = self.entries.get_mut(id)
             && !std::mem::replace(&mut entry.was_overloaded, true)
         {
             entry.waiting_since = Some(now);
@@ -186,7 +187,7 @@ impl Backlog {
         reason: AbandonReason,
         outbox: &mut Outbox,
     ) {
-        while let Some((&id, entry)) = self.entries.first_key_value()
+        while let Some((id, entry)) = self.entries.get_first()
             && outbox.poll_timer(entry.submitted_at.saturating_add(timeout))
         {
             self.remove_transfer(id);
@@ -213,14 +214,14 @@ impl Backlog {
 
     /// Returns the endpoints that the oldest transfer was sent to.
     pub fn get_oldest_holders(&self) -> EndpointSet {
-        (self.entries.values().next()).map_or_else(EndpointSet::default, |entry| entry.holders)
+        (self.entries.get_first()).map_or_else(EndpointSet::default, |(_, entry)| entry.holders)
     }
 
     /// Returns the first transfer of the next request, if flow control permits one.
     fn find_sendable(&self) -> Option<(Lane, &Entry)> {
         let is_open = |(lane, _): &(Lane, _)| self.window.get_request_bytes(*lane) > 0;
         let (lane, id) = self.queue.iter_heads().find(is_open)?;
-        Some((lane, &self.entries[&id]))
+        Some((lane, &self.entries[id]))
     }
 
     /// Returns whether a transfer that has not expired waits for the window, or for the end of a pause.
@@ -244,7 +245,7 @@ impl Backlog {
     /// Queues those of `transfers` that are unresolved.
     fn queue_transfers(&mut self, transfers: &[TransferId]) {
         for id in transfers {
-            if let Some(entry) = self.entries.get(id) {
+            if let Some(entry) = self.entries.get(*id) {
                 let transfer =
                     QueuedTransfer::new(entry.submitted_at, entry.deadline, entry.byte_size);
                 self.queue.insert_transfer(*id, transfer);
@@ -262,7 +263,7 @@ impl Backlog {
     /// Restarts the wait of `transfers` at a further validator.
     fn record_resubmission(&mut self, transfers: &[TransferId], outbox: &mut Outbox) {
         for id in transfers {
-            if let Some(entry) = self.entries.get_mut(id) {
+            if let Some(entry) = self.entries.get_mut(*id) {
                 entry.waiting_since = Some(outbox.now);
                 entry.ends_request = Some(id) == transfers.last();
                 entry.resubmission_count += 1;
@@ -291,7 +292,7 @@ impl Backlog {
         {
             let entry = self
                 .entries
-                .get_mut(&id)
+                .get_mut(id)
                 .expect("queued transfers are unresolved");
             entry
                 .waiting_since
@@ -308,14 +309,14 @@ impl Backlog {
     /// Returns since when transfer `id` waits, unless it was resubmitted. An origin defers what another
     /// has sealed, and either may finalize it, so only this wait measures a validator.
     pub fn get_first_attempt_time(&self, id: TransferId) -> Option<Time> {
-        let entry = self.entries.get(&id)?;
+        let entry = self.entries.get(id)?;
         entry
             .waiting_since
             .filter(|_| entry.resubmission_count == 0)
     }
 
     fn get_transfer_waiting_since(&self, id: TransferId) -> Option<Time> {
-        self.entries.get(&id)?.waiting_since
+        self.entries.get(id)?.waiting_since
     }
 
     pub fn send_submission(
@@ -328,7 +329,7 @@ impl Backlog {
     ) {
         let (mut byte_count, mut waiting_since, mut is_expired) = (0, outbox.now, true);
         for id in &transfers {
-            let Some(entry) = self.entries.get_mut(id) else {
+            let Some(entry) = self.entries.get_mut(*id) else {
                 continue;
             };
             entry.holders.insert(endpoint);
@@ -366,7 +367,7 @@ impl Backlog {
 
     /// Returns when the last of the unresolved `transfers` was submitted.
     pub fn find_submission_time(&self, transfers: &[TransferId]) -> Option<Time> {
-        let entries = transfers.iter().filter_map(|id| self.entries.get(id));
+        let entries = transfers.iter().filter_map(|id| self.entries.get(*id));
         entries.map(|entry| entry.submitted_at).max()
     }
 
@@ -392,12 +393,12 @@ impl Backlog {
     }
 
     pub fn contains_transfer(&self, id: TransferId) -> bool {
-        self.entries.contains_key(&id)
+        self.entries.get(id).is_some()
     }
 
     /// Returns whether the response to `submission` decides about transfer `id`.
     pub fn is_unresolved(&self, submission: &Submission, id: TransferId) -> bool {
-        matches!(submission.role, Role::Referred(_)) || self.entries.contains_key(&id)
+        matches!(submission.role, Role::Referred(_)) || self.entries.get(id).is_some()
     }
 
     pub fn find_endpoint(&self, id: RequestId) -> Option<EndpointIndex> {
@@ -517,7 +518,7 @@ impl Backlog {
             let min_age = margin.max(MAX_STALL_TIMEOUT * submission.is_expired.into());
             let is_late = matches!(submission.role, Role::Active { .. }) && age > min_age;
             let mut entries = submission.transfers.iter().filter(|_| is_late);
-            let entry = entries.find_map(|id| self.entries.get(id))?;
+            let entry = entries.find_map(|id| self.entries.get(*id))?;
             let copy_count = entry.resubmission_count;
             (age > backoff.get_delay(copy_count)).then_some((submission, copy_count, entry.holders))
         });

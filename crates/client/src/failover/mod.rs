@@ -15,6 +15,7 @@ mod selector;
 mod send_queue;
 mod send_schedule;
 pub mod timing;
+pub(crate) mod transfer_map;
 mod uplink;
 mod window;
 

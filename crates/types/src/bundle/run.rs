@@ -21,7 +21,7 @@ pub(crate) fn is_run(input: &[u8]) -> bool {
 
 /// Returns the offset of the hash at `hash_index`. The bodies follow the last hash.
 #[inline]
-fn get_hash_offset(transfer_count: u8, hash_index: usize) -> usize {
+pub(super) fn get_hash_offset(transfer_count: u8, hash_index: usize) -> usize {
     BITMAP_OFFSET + usize::from(transfer_count.div_ceil(8)) + hash_index * size_of::<Hash>()
 }
 
@@ -146,7 +146,7 @@ impl<'a> Run<'a> {
 }
 
 impl BundleHeader {
-    fn write_head(&self, bitmap: u128, hashes: &[Hash], output: &mut Vec<u8>) {
+    pub(super) fn write_head(&self, bitmap: u128, hashes: &[Hash], output: &mut Vec<u8>) {
         output.extend(self.root.0);
         output.extend([MARKER, self.transfer_count, hashes.len() as u8]);
         output.extend(self.signature.0);

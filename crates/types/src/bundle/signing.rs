@@ -1,0 +1,64 @@
+//! Signs encoded bodies, with a fixed number of allocations for each bundle.
+
+use bytes::Bytes;
+
+use super::run::get_hash_offset;
+use super::{BundleHeader, build_bundle_message, build_tree, check_transfer_count};
+use crate::multiproof::PartialTree;
+use crate::{Hash, SecretKey, Sibling, Transfer};
+
+impl BundleHeader {
+    /// Encodes each of the bundle's `bodies` as a run of its own. They share one allocation.
+    pub(super) fn encode_bundle(
+        &self,
+        tree: &PartialTree,
+        bodies: &[impl AsRef<[u8]>],
+    ) -> Vec<Transfer> {
+        let max_head_bytes = get_hash_offset(self.transfer_count, tree.iter_path(0).count());
+        let body_bytes: usize = bodies.iter().map(|body| body.as_ref().len()).sum();
+        let mut bytes = Vec::with_capacity(bodies.len() * max_head_bytes + body_bytes);
+        let (mut sizes, mut path) = (Vec::with_capacity(bodies.len()), Vec::new());
+        for (body, index) in bodies.iter().zip(0..) {
+            let (start, siblings) = (bytes.len(), tree.iter_path(index));
+            path.clear();
+            path.extend(siblings.map(|(Sibling::Left(hash) | Sibling::Right(hash))| hash));
+            self.write_head(1 << index, &path, &mut bytes);
+            bytes.extend_from_slice(body.as_ref());
+            sizes.push(bytes.len() - start);
+        }
+        let mut bytes = Bytes::from(bytes);
+        Vec::from_iter(sizes.into_iter().map(|size| Transfer(bytes.split_to(size))))
+    }
+}
+
+impl Transfer {
+    /// Like [`crate::TransferBody::sign_all`] for the bodies of `unsigned`, whose signatures are not read.
+    ///
+    /// # Panics
+    /// Unless they are 1 to [`crate::UnsignedBundle::MAX_TRANSFERS`] transfers of one debtor.
+    pub fn sign_bundle(unsigned: &[Self], network_id: &Hash, secret_key: &SecretKey) -> Vec<Self> {
+        check_transfer_count(unsigned.len()).expect("the transfers fit one bundle");
+        let mut debtors = unsigned
+            .iter()
+            .map(|item| item.as_ref().get_debtor_member());
+        let first_debtor = debtors.next();
+        assert!(
+            debtors.all(|debtor| Some(debtor) == first_debtor),
+            "a bundle has one debtor"
+        );
+        let bodies = Vec::from_iter(unsigned.iter().map(|item| item.as_ref().get_body()));
+        if let [transfer] = unsigned {
+            let signature = secret_key.sign(&transfer.as_ref().build_signed_message(network_id));
+            return vec![Self([bodies[0], &signature.0].concat().into())];
+        }
+        let (transfer_count, leaves) = (bodies.len() as u8, (0..).zip(Hash::compute_many(&bodies)));
+        let tree = build_tree(transfer_count, leaves, &[]).expect("every leaf is known");
+        let message = build_bundle_message(network_id, &tree.root, transfer_count);
+        let header = BundleHeader {
+            root: tree.root,
+            transfer_count,
+            signature: secret_key.sign(&message),
+        };
+        header.encode_bundle(&tree, &bodies)
+    }
+}
