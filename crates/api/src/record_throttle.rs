@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 #[derive(PartialEq, Eq, Hash)]
 enum Author {
     Quorum,
+    SettlementAgent,
     Member(MemberId),
     Validator(ValidatorIndex),
 }
@@ -22,6 +23,7 @@ impl RecordThrottle {
     pub fn try_admit_record(&self, slot: Slot, record: &GovernanceRecord) -> bool {
         let author = match *record {
             GovernanceRecord::Change { .. } => Author::Quorum,
+            GovernanceRecord::Settlement { .. } => Author::SettlementAgent,
             GovernanceRecord::Suspension { member, .. } => Author::Member(member),
             GovernanceRecord::Validator { validator, .. } => Author::Validator(validator),
         };

@@ -1,6 +1,7 @@
 //! The outcomes of a block's transfers, each of which sees the effects of the earlier ones.
 
 use delmora_types::mutation::WindowMutation;
+use delmora_types::settlement::{CapCheck, SettlementState};
 use delmora_types::{
     Block, ChainState, Decisions, ExecutedBlock, Fingerprints, Header, IdRules, IdentityState,
     ImportedId, IndexEntry, IndexUpdate, Marker, Outcome, Slot, TransferIndex, TransferKey,
@@ -8,7 +9,7 @@ use delmora_types::{
 };
 use hashbrown::HashTable;
 
-use crate::decision::{check_timestamp, decide_id};
+use crate::decision::{apply_cap, check_timestamp, decide_id};
 
 /// The distinct keys that a block reads. The table holds only indexes, so that it fits the CPU's cache.
 struct KeyTable {
@@ -51,6 +52,8 @@ struct Executor<'a> {
     rules: IdRules,
     header: &'a Header,
     identity: Option<IdentityState>,
+    /// `None` unless caps are enforced.
+    caps: Option<CapCheck<'a>>,
     table: KeyTable,
     /// The entry that counts for each key of `table`.
     entries: Vec<Option<IndexEntry>>,
@@ -69,6 +72,7 @@ impl Executor<'_> {
         let outcome = decide_id(self.identity.as_ref(), transfer, entry.as_ref(), || {
             fingerprints
         });
+        let outcome = apply_cap(self.caps.as_mut(), transfer, outcome);
         if outcome.uses_id() {
             let imported = match transfer.get_marker() {
                 Some(Marker::Import(imports)) => self.list_imported_entries(key, &imports),
@@ -78,7 +82,7 @@ impl Executor<'_> {
                 return Outcome::OverQuota;
             };
             self.entries[key_index] =
-                Some(self.rules.build_entry(&key, self.header, &fingerprints));
+                Some(self.rules.build_entry(&key, self.header, &fingerprints, outcome));
             (imported.into_iter()).for_each(|(index, entry)| self.extend_entry(index, entry));
         } else if let Some(entry) = entry
             && last_ms > entry.retain_until_ms
@@ -183,6 +187,7 @@ pub fn execute_block<I: TransferIndex + ?Sized>(
             rules,
             header,
             identity: state.get_identity().cloned(),
+            caps: (state.get_settlement()).and_then(SettlementState::start_cap_check),
             table,
             entries,
             extensions: Vec::new(),

@@ -1,8 +1,9 @@
-//! The outcome of one transfer (I1 to I4).
+//! The outcome of one transfer (I1 to I4, N2).
 
 use std::ops::RangeInclusive;
 
 use delmora_types::mutation::WindowMutation;
+use delmora_types::settlement::CapCheck;
 use delmora_types::{
     ChainState, Fingerprints, IdKind, IdRules, IdentityState, IndexEntry, Outcome, TransferRef,
 };
@@ -76,9 +77,24 @@ pub(crate) fn decide_id(
     }
 }
 
+/// Returns the outcome of `transfer`, to which [`decide_id`] gave `outcome`, under the enforced `caps`.
+#[inline]
+pub(crate) fn apply_cap(
+    caps: Option<&mut CapCheck<'_>>,
+    transfer: TransferRef<'_>,
+    outcome: Outcome,
+) -> Outcome {
+    let is_refused = outcome == Outcome::Applied && caps.is_some_and(|caps| !caps.try_debit(transfer));
+    match is_refused && !WindowMutation::IgnoreCap.is_enabled() {
+        true => Outcome::LimitExceeded,
+        false => outcome,
+    }
+}
+
 /// Returns the outcome of `transfer` alone in the block after `state`, stamped `timestamp_ms`.
 /// `entry` is the index entry of its key. An import can still exceed its member's allowance, which
-/// depends on the entries of the ids that it names.
+/// depends on the entries of the ids that it names. Caps are not checked, because only a block
+/// can prove a refusal.
 pub fn decide_transfer(
     state: &ChainState,
     transfer: TransferRef<'_>,

@@ -1,6 +1,7 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,12 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
 use crate::governance::{
-    Change, ConfigurationProof, Governance, GovernanceRecord, GovernanceSnapshot,
+    Change, ConfigurationProof, Governance, GovernanceRecord, GovernanceSnapshot, Operation,
 };
-use crate::identity_state::IdLimitChange;
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
+use crate::settlement::{SettlementState, StoredSettlement};
 use crate::{
     AbsenceClaim, AbsenceRules, Block, ChainLink, CommitCertificate, Configuration, Error,
     ExecutionRecord, ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header,
@@ -27,6 +28,7 @@ use crate::{
 pub struct ChainSnapshot {
     /// `None` unless the last slot ran protocol version 4.
     identity: Option<Box<IdentityState>>,
+    settlement: Option<Box<StoredSettlement>>,
     salt_seed: Option<Hash>,
     links: Vec<ChainLink>,
     /// The statement heads, in ascending order of member.
@@ -45,6 +47,7 @@ impl ChainSnapshot {
 impl BorshSerialize for ChainSnapshot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         IdentityState::write_prefix(self.identity.as_deref(), writer)?;
+        StoredSettlement::write_prefix(self.settlement.as_deref(), writer)?;
         write_salt_prefix(self.salt_seed, writer)?;
         codec::write_list(&self.links, writer)?;
         codec::write_list(&self.heads, writer)?;
@@ -55,9 +58,11 @@ impl BorshSerialize for ChainSnapshot {
 impl BorshDeserialize for ChainSnapshot {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (identity, mut reader) = IdentityState::read_prefix(reader)?;
+        let (settlement, mut reader) = StoredSettlement::read_prefix(&mut reader)?;
         let (salt_seed, mut reader) = read_salt_prefix(&mut reader)?;
         Ok(Self {
             identity: identity.map(Box::new),
+            settlement: settlement.map(Box::new),
             salt_seed,
             links: codec::read_list(&mut reader)?,
             heads: codec::read_list(&mut reader)?,
@@ -77,6 +82,8 @@ pub struct ChainState {
     leaders: LeaderSchedule,
     /// `None` unless the next slot runs protocol version 4.
     identity: Option<IdentityState>,
+    /// `None` until the genesis or a change has terms of settlement.
+    settlement: Option<SettlementState>,
 }
 
 /// What execution has decided about the transfers of one block.
@@ -117,17 +124,25 @@ impl ExecutedBlock {
     }
 }
 
+fn get_account_hashes(settlement: Option<&SettlementState>) -> Arc<Vec<Hash>> {
+    settlement.map_or_else(Arc::default, |state| state.get_account_hashes().clone())
+}
+
 impl ChainState {
     /// Returns the state after slot 0.
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let members = genesis.get_members().iter();
         let heads = members.map(|member| (member.id, StatementHead::EMPTY));
+        let settlement = (genesis.get_parameters().settlement.as_ref())
+            .map(|initial| SettlementState::from_genesis(initial, genesis.get_members()));
+        let account_hashes = get_account_hashes(settlement.as_ref());
         Self {
             governance: Governance::from_genesis(genesis),
             links: vec![ChainLink::from_genesis(genesis)],
-            statements: StatementTree::new(heads.collect(), None),
+            statements: StatementTree::with_accounts(heads.collect(), None, account_hashes),
             leaders: LeaderSchedule::new(genesis, Slot(0)),
             identity: None,
+            settlement,
         }
         .with_initial_identity()
     }
@@ -165,12 +180,23 @@ impl ChainState {
             "snapshot",
             "its identity state starts after its last slot"
         );
+        ensure!(
+            snapshot.settlement.is_none() || snapshot.identity.is_some() || last_slot == Some(Slot(0)),
+            "snapshot",
+            "it has a settlement state before protocol version 4"
+        );
+        let members = snapshot.heads.iter().map(|(member, _)| *member);
+        let settlement = (snapshot.settlement)
+            .map(|stored| SettlementState::from_stored(*stored, members.collect()))
+            .transpose()?;
+        let account_hashes = get_account_hashes(settlement.as_ref());
         let state = Self {
             governance: Governance::from_snapshot(genesis, snapshot.governance)?,
             links: snapshot.links,
-            statements: StatementTree::new(snapshot.heads, snapshot.salt_seed),
+            statements: StatementTree::with_accounts(snapshot.heads, snapshot.salt_seed, account_hashes),
             leaders: snapshot.leaders,
             identity: snapshot.identity.map(|identity| *identity),
+            settlement,
         };
         Ok(state.with_initial_identity())
     }
@@ -195,6 +221,7 @@ impl ChainState {
                 .get_committed_identity(self.get_link().slot)
                 .cloned()
                 .map(Box::new),
+            settlement: (self.get_settlement()).map(|state| Box::new(state.get_stored().clone())),
             salt_seed: self.statements.get_salt_seed(),
             links: self.links.clone(),
             heads: self.statements.get_heads().to_vec(),
@@ -241,6 +268,9 @@ impl ChainState {
         if let Some(identity) = self.get_committed_identity(slot) {
             bytes.extend(identity.compute_hash(self.statements.get_salt_seed()).0);
         }
+        if let Some(settlement) = &self.settlement {
+            bytes.extend(settlement.compute_hash(self.statements.get_salt_seed()).0);
+        }
         bytes
     }
 
@@ -251,9 +281,9 @@ impl ChainState {
         let (_, snapshot): (LeaderSchedule, _) = BorshDeserialize::deserialize(&mut schedule)
             .map_err(|error| Error::reject_field("schedule", error))?;
         ensure!(
-            [0, size_of::<Hash>()].contains(&schedule.len()),
+            [0, size_of::<Hash>(), 2 * size_of::<Hash>()].contains(&schedule.len()),
             "schedule",
-            "expected the hash of the identity state or nothing at its end, found {} bytes",
+            "expected up to two hashes at its end, found {} bytes",
             schedule.len()
         );
         Governance::from_snapshot(genesis, snapshot)
@@ -273,13 +303,42 @@ impl ChainState {
     /// Returns why the next slot must not execute `change`, apart from its approvals.
     pub fn check_change(&self, change: &Change) -> Result<()> {
         let slot = self.get_link().slot.next();
-        (self.governance).check_change(slot, self.get_next_start_ms(), change)
+        (self.governance).check_change(slot, self.get_next_start_ms(), change)?;
+        self.check_agent(&change.operations)
+    }
+
+    /// Refuses terms of settlement without an agent, under which no cap could be set or cycle settled.
+    fn check_agent(&self, operations: &[Operation]) -> Result<()> {
+        let sets_agent = |operation| matches!(operation, &Operation::SetSettlementAgent { .. });
+        let terms = self.get_settlement().map(SettlementState::get_terms);
+        ensure!(
+            !operations.iter().any(Operation::changes_settlement)
+                || operations.iter().any(sets_agent)
+                || terms.is_some_and(|terms| terms.agent_public_key.is_some()),
+            "operations",
+            "this network has no settlement agent; add --settlement-agent to this change"
+        );
+        Ok(())
     }
 
     /// Returns why the next slot must not execute `record`.
     pub fn check_record(&self, record: &GovernanceRecord) -> Result<()> {
         let slot = self.get_link().slot.next();
-        (self.governance).check_record(slot, self.get_next_start_ms(), record)
+        (self.governance).check_record(slot, self.get_next_start_ms(), record)?;
+        match record {
+            GovernanceRecord::Change { change, .. } => self.check_agent(&change.operations),
+            GovernanceRecord::Settlement { record, signature } => {
+                let settlement = self.get_settlement().ok_or_else(|| {
+                    Error::reject_field("record", "this network has no settlement agent")
+                })?;
+                settlement.check_record(
+                    &self.get_configuration().get_network_id(),
+                    (slot, self.get_next_start_ms()),
+                    (record, signature),
+                )
+            }
+            _ => Ok(()),
+        }
     }
 
     /// G6: returns whether no continuation of this chain has the configuration `number` of `proof`.
@@ -317,6 +376,11 @@ impl ChainState {
     /// The members' counts and limits, or `None` unless the next slot runs protocol version 4.
     pub fn get_identity(&self) -> Option<&IdentityState> {
         self.identity.as_ref()
+    }
+
+    /// The caps, totals and cycles, or `None` in a network without terms of settlement.
+    pub fn get_settlement(&self) -> Option<&SettlementState> {
+        self.settlement.as_ref()
     }
 
     /// The permanent log through the last slot (I6).
@@ -393,7 +457,7 @@ impl ChainState {
         decide: impl FnOnce(IdRules, &[Fingerprints]) -> Result<Decisions, E>,
     ) -> Result<ExecutedBlock, E> {
         let mut governance = self.governance.clone();
-        let limit_changes = governance.execute_block(&self.get_link(), block);
+        let operations = governance.execute_block(&self.get_link(), block);
         // The records come first, because the block that holds the upgrade from version 1 runs version 2.
         let rules = match self.get_id_rules() {
             IdRules::Version1 => IdRules::from_configuration(governance.get_latest()),
@@ -402,7 +466,7 @@ impl ChainState {
         let fingerprints = rules.list_fingerprints(block);
         let decisions = decide(rules, &fingerprints)?;
         let insertions = rules.list_insertions(block, &fingerprints, &decisions.outcomes);
-        Ok(self.append_outcomes(block, (governance, limit_changes), decisions, insertions))
+        Ok(self.append_outcomes(block, (governance, operations), decisions, insertions))
     }
 
     /// Applies the stored outcomes of `finalized`, and requires its chain hash.
@@ -430,10 +494,32 @@ impl ChainState {
         Ok(executed)
     }
 
+    /// Applies a block to the settlement state, which the first of its `operations` creates. Returns
+    /// the accounts for [`StatementTree::append_block`].
+    fn settle_block(
+        &mut self,
+        (block, outcomes): (&Block, &[Outcome]),
+        operations: &[Operation],
+        starts_ms: RangeInclusive<u64>,
+    ) -> Option<(Arc<Vec<Hash>>, Vec<usize>)> {
+        let latest = self.governance.get_latest();
+        let is_new = self.settlement.is_none() && operations.iter().any(Operation::changes_settlement);
+        if is_new {
+            let first_slot = block.get_header().slot.next();
+            self.settlement = Some(SettlementState::new(first_slot, latest.get_members()));
+        }
+        let settlement = self.settlement.as_mut()?;
+        let mut indexes = settlement.append_block((block, outcomes), (latest, operations), starts_ms);
+        if is_new {
+            indexes = (0..latest.get_members().len()).collect();
+        }
+        Some((settlement.get_account_hashes().clone(), indexes))
+    }
+
     fn append_outcomes(
         &self,
         block: &Block,
-        (governance, limit_changes): (Governance, Vec<IdLimitChange>),
+        (governance, operations): (Governance, Vec<Operation>),
         Decisions {
             outcomes,
             extensions,
@@ -458,15 +544,20 @@ impl ChainState {
             state.links.remove(0);
         }
         let permanent_record = state.identity.as_mut().and_then(|identity| {
-            (limit_changes.into_iter()).for_each(|change| identity.apply_change(change));
+            (operations.iter()).for_each(|operation| identity.execute_operation(operation));
             identity.append_block(block, &outcomes, &extensions, &index_updates)
         });
+        let accounts = state.settle_block(
+            (block, &outcomes),
+            &operations,
+            self.get_next_start_ms()..=self.get_start_ms(2),
+        );
         let has_permanent_log = state.identity.is_some();
         let execution = latest.get_rules().has_execution_summary().then(|| {
             state.statements.add_members(latest.get_members());
             let has_salt = self.get_configuration().get_rules().has_salts();
             let salt = has_salt.then(|| block.compute_salt());
-            state.statements.append_block(block, &outcomes, salt);
+            state.statements.append_block(block, &outcomes, salt, accounts);
             let summary = ExecutionSummary {
                 outcomes_root: OutcomeTree::new(block, &outcomes).compute_root(),
                 statements_root: state.statements.compute_root(),

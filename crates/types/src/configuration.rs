@@ -189,6 +189,11 @@ impl Configuration {
             "version",
             "permanent_id_quota needs version 4, found version {protocol_version}"
         );
+        ensure!(
+            parameters.settlement.is_none() || rules.has_settlement(),
+            "version",
+            "settlement needs version 4, found version {protocol_version}"
+        );
         let mut identities = Vec::with_capacity(validators.len());
         for (expected_index, info) in validators.iter().enumerate() {
             ensure!(

@@ -58,7 +58,8 @@ fn truncate_hash(hash: &Hash) -> [u8; 16] {
 pub struct IndexEntry {
     /// The slot in which it took effect.
     pub slot: Slot,
-    /// [`Fingerprints::undated`], or [`Fingerprints::exact`] in a slot of protocol version 1.
+    /// [`Fingerprints::undated`], or [`Fingerprints::exact`] in a slot of protocol version 1, or
+    /// [`IndexEntry::REFUSED`].
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub fingerprint: [u8; 16],
@@ -74,6 +75,14 @@ impl IndexEntry {
     /// The `retain_until_ms` of a transfer that took effect under protocol version 1, and from
     /// version 4 on of an id that is imported or not dated.
     pub const PERMANENT: u64 = u64::MAX;
+    /// The `fingerprint` of a payment with [`Outcome::LimitExceeded`]. No body has it, so none is a
+    /// duplicate of such a payment.
+    pub const REFUSED: [u8; 16] = [0xff; 16];
+
+    /// Returns whether the body that used the id was refused, and so nothing was paid.
+    pub fn is_refusal(&self) -> bool {
+        self.fingerprint == Self::REFUSED
+    }
 
     /// Returns the initial `retain_until_ms` of `key` in a block stamped `timestamp_ms`. It covers
     /// every deadline that the block accepts, and that of a UUIDv7 which is up to a window ahead.
@@ -218,20 +227,24 @@ impl IdRules {
         matches!(self, Self::Version4 { .. })
     }
 
-    /// Returns the entry of a body that uses `key` in the block with `header`.
+    /// Returns the entry of a body that uses `key` with `outcome` in the block with `header`.
     #[inline]
     pub fn build_entry(
         self,
         key: &TransferKey,
         header: &Header,
         fingerprints: &Fingerprints,
+        outcome: Outcome,
     ) -> IndexEntry {
         let is_permanent = self.has_permanent_ids()
             && key.get_kind() != IdKind::Dated
             && !WindowMutation::ForgetPermanentId.is_enabled();
         IndexEntry {
             slot: header.slot,
-            fingerprint: fingerprints.undated,
+            fingerprint: match outcome {
+                Outcome::LimitExceeded => IndexEntry::REFUSED,
+                _ => fingerprints.undated,
+            },
             retain_until_ms: (self.get_window_ms().filter(|_| !is_permanent))
                 .map_or(IndexEntry::PERMANENT, |window_ms| {
                     IndexEntry::compute_retention_ms(key, header.timestamp_ms, window_ms)
@@ -252,7 +265,7 @@ impl IdRules {
         {
             if outcome.uses_id() {
                 let key = transfer.get_key();
-                let entry = self.build_entry(&key, block.get_header(), fingerprints);
+                let entry = self.build_entry(&key, block.get_header(), fingerprints, *outcome);
                 insertions.push(IndexUpdate { key, entry });
             }
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::governance::Operation;
 use crate::{
     Block, ChainLink, Hash, IdKind, IndexEntry, IndexUpdate, Marker, MemberId, Outcome, Parameters,
     Slot, StatementTree, TransferRef, codec,
@@ -35,14 +36,6 @@ impl IdLimits {
     pub fn get_payment_limit(&self) -> u64 {
         self.quota - self.quota / 8
     }
-}
-
-/// New limits of `member`, or without one, of the members that have none of their own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct IdLimitChange {
-    pub member: Option<MemberId>,
-    pub quota: Option<u64>,
-    pub import_allowance: Option<u64>,
 }
 
 /// One member's use of ids that are not dated.
@@ -229,13 +222,21 @@ impl IdentityState {
         Some(record)
     }
 
-    pub(crate) fn apply_change(&mut self, change: IdLimitChange) {
-        let current = (change.member).map_or(self.default_limits, |member| self.get_limits(member));
-        let limits = IdLimits {
-            quota: change.quota.unwrap_or(current.quota),
-            import_allowance: change.import_allowance.unwrap_or(current.import_allowance),
+    pub(crate) fn execute_operation(&mut self, operation: &Operation) {
+        let Operation::SetIdLimits {
+            id,
+            quota,
+            import_allowance,
+        } = *operation
+        else {
+            return;
         };
-        match change.member {
+        let current = id.map_or(self.default_limits, |member| self.get_limits(member));
+        let limits = IdLimits {
+            quota: quota.unwrap_or(current.quota),
+            import_allowance: import_allowance.unwrap_or(current.import_allowance),
+        };
+        match id {
             Some(member) => self.get_member_mut(member).own_limits = Some(limits),
             None => self.default_limits = limits,
         }

@@ -10,7 +10,7 @@ pub enum ProtocolVersion {
     V2,
     /// Adds salts, the expiry of changes, and leaders that span the regions.
     V3,
-    /// Adds dated and permanent ids, markers, quotas, and the list of revoked keys.
+    /// Adds dated and permanent ids, markers, quotas, settlement, and the list of revoked keys.
     V4,
 }
 
@@ -58,6 +58,11 @@ impl ProtocolVersion {
 
     /// Returns whether ids are dated or permanent, with markers and limits (I1 to I4).
     pub fn has_permanent_ids(self) -> bool {
+        self >= Self::V4
+    }
+
+    /// Returns whether a network can have caps and cycles (N1 to N4).
+    pub fn has_settlement(self) -> bool {
         self >= Self::V4
     }
 

@@ -46,6 +46,7 @@ mod receipt;
 pub mod salt;
 mod schema;
 mod search;
+pub mod settlement;
 mod signature_set;
 pub mod size_limits;
 mod slot_proof;

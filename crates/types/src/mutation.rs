@@ -26,6 +26,8 @@ pub enum WindowMutation {
     AcceptUnmigrated,
     /// A member uses ids beyond its quota.
     IgnoreQuota,
+    /// A payment over its debtor's cap is applied.
+    IgnoreCap,
     /// Payments use the whole quota.
     ReserveNothingForMarkers,
     /// A member imports ids beyond its allowance.

@@ -28,7 +28,7 @@ pub enum Outcome {
     Applied = 0,
     /// The same body, apart from its expiry, took effect earlier.
     Duplicate = 1,
-    /// Another body with the same key took effect earlier.
+    /// Another body with the same key took effect earlier, or a refused payment has used the key.
     Conflict = 2,
     /// It has no deadline, or that or its dated id's range ends before the block's timestamp. This proves nothing about its key.
     Expired = 3,
@@ -40,6 +40,8 @@ pub enum Outcome {
     OverQuota = 6,
     /// Its id is permanent, and its member has not migrated. The id stays unused.
     Unmigrated = 7,
+    /// It would take its debtor's unsettled net debit over the cap (N2). It uses its id, and moves no money.
+    LimitExceeded = 8,
 }
 
 impl Outcome {
@@ -52,10 +54,11 @@ impl Outcome {
         }
     }
 
-    /// Returns whether the body is the first use of its id, and so has an index entry.
+    /// Returns whether the body is the first use of its id, and so has an index entry. Only
+    /// [`Self::Applied`] means that it is paid.
     #[inline]
     pub fn uses_id(self) -> bool {
-        matches!(self, Self::Applied | Self::Marked)
+        matches!(self, Self::Applied | Self::Marked | Self::LimitExceeded)
     }
 
     /// Returns whether an index entry had the transfer's key. That entry then covers its deadline.

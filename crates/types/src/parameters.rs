@@ -1,11 +1,13 @@
 //! Protocol parameters and their ranges.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::error::ensure;
+use crate::settlement::InitialSettlement;
 
 /// The largest integer that every JSON parser represents exactly.
 pub(crate) const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
@@ -43,6 +45,12 @@ pub struct Parameters {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     pub permanent_id_quota: Option<u64>,
+    /// The first settlement agent and caps, if a genesis of protocol version 4 has them. A stored
+    /// configuration takes them from the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    #[schema(value_type = Option<InitialSettlement>)]
+    pub settlement: Option<Arc<InitialSettlement>>,
 }
 
 impl Parameters {
@@ -61,6 +69,7 @@ impl Parameters {
             backup_views: 3,
             deduplication_window_ms: Some(Self::DEFAULT_DEDUPLICATION_WINDOW_MS),
             permanent_id_quota: None,
+            settlement: None,
         }
     }
 
@@ -89,6 +98,9 @@ impl Parameters {
         if let Some(quota) = self.permanent_id_quota {
             bytes.extend(quota.to_be_bytes());
         }
+        if let Some(settlement) = &self.settlement {
+            bytes.extend(settlement.compute_hash().0);
+        }
         bytes
     }
 
@@ -116,6 +128,7 @@ impl Parameters {
             self.permanent_id_quota.unwrap_or(0),
             0..=MAX_JSON_INTEGER,
         )?;
+        (self.settlement.iter()).try_for_each(|settlement| settlement.validate_contents())?;
         check_range("backup_views", self.backup_views.into(), 0..=64)
     }
 }

@@ -134,7 +134,18 @@ impl Receipt {
     /// Verifies everything but `slot_proof`, which a client with many receipts checks once per slot
     /// with [`SlotProof::verify`].
     pub fn verify_inclusion(&self, transfer: TransferRef<'_>) -> Result<()> {
-        let outcome = self.find_outcome(transfer)?;
+        self.check_success(transfer, self.find_outcome(transfer)?)
+    }
+
+    /// Like [`Self::verify_inclusion`], but also accepts a refusal that used the id. Returns the outcome.
+    pub fn verify_use(&self, transfer: TransferRef<'_>) -> Result<Outcome> {
+        match self.find_outcome(transfer)? {
+            Outcome::LimitExceeded => Ok(Outcome::LimitExceeded),
+            outcome => self.check_success(transfer, outcome).map(|()| outcome),
+        }
+    }
+
+    fn check_success(&self, transfer: TransferRef<'_>, outcome: Outcome) -> Result<()> {
         ensure!(
             outcome == Outcome::get_success(transfer),
             "receipt",

@@ -1,5 +1,7 @@
 //! Each member's running hash over the applied transfers that it sent or received.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -122,13 +124,18 @@ fn hash_leaf(leaf: &(MemberId, StatementHead)) -> Hash {
 /// The heads of all members, and the tree whose root is `statements_root`.
 ///
 /// From protocol version 3 on, each head's sibling is a salt that changes in every slot. So does every
-/// other hash in its path, whether or not the heads below it change.
+/// other hash in its path, whether or not the heads below it change. In a network with
+/// settlement, a head is first paired with the hash of its member's account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StatementTree {
     heads: Vec<(MemberId, StatementHead)>,
     /// The hash chain of the blocks' salts, which no member receives.
     salt_seed: Option<Hash>,
-    /// Its leaves are the heads' leaves, or with `salt_seed` their parents.
+    /// One for each head, or none in a network without settlement.
+    account_hashes: Arc<Vec<Hash>>,
+    /// Each head's leaf, or with `account_hashes` its parent.
+    member_nodes: Vec<Hash>,
+    /// Its leaves are `member_nodes`, or with `salt_seed` their parents.
     tree: MerkleTree,
 }
 
@@ -142,11 +149,45 @@ fn build_salt_message(seed: &Hash, member: MemberId) -> [u8; 37] {
 impl StatementTree {
     /// Hashes `heads`, which are in ascending order of member.
     pub fn new(heads: Vec<(MemberId, StatementHead)>, salt_seed: Option<Hash>) -> Self {
-        let mut nodes = Vec::with_capacity(heads.len());
-        Hash::compute_each(heads.iter().map(build_leaf_message), |leaf| {
-            nodes.push(leaf)
+        Self::with_accounts(heads, salt_seed, Arc::default())
+    }
+
+    /// Like [`Self::new`], with the result of [`Self::get_account_hashes`].
+    pub fn with_accounts(
+        heads: Vec<(MemberId, StatementHead)>,
+        salt_seed: Option<Hash>,
+        account_hashes: Arc<Vec<Hash>>,
+    ) -> Self {
+        let mut statements = Self {
+            member_nodes: vec![Hash([0; 32]); heads.len()],
+            heads,
+            salt_seed,
+            account_hashes,
+            tree: MerkleTree::new(TreeKind::Statements, Vec::new()),
+        };
+        statements.hash_members(&Vec::from_iter(0..statements.heads.len()));
+        statements.rebuild_tree();
+        statements
+    }
+
+    /// Updates the elements of `member_nodes` with `indexes`.
+    fn hash_members(&mut self, indexes: &[usize]) {
+        let mut nodes = Vec::with_capacity(2 * indexes.len());
+        let mut account_hashes = (indexes.iter()).map(|index| self.account_hashes.get(*index));
+        let messages = (indexes.iter()).map(|index| build_leaf_message(&self.heads[*index]));
+        Hash::compute_each(messages, |leaf| {
+            nodes.push(leaf);
+            nodes.extend(account_hashes.next().flatten());
         });
-        if let Some(seed) = &salt_seed {
+        if !self.account_hashes.is_empty() {
+            TreeKind::Statements.hash_level(&mut nodes);
+        }
+        (indexes.iter().zip(nodes)).for_each(|(index, node)| self.member_nodes[*index] = node);
+    }
+
+    fn rebuild_tree(&mut self) {
+        let (heads, mut nodes) = (&self.heads, self.member_nodes.clone());
+        if let Some(seed) = &self.salt_seed {
             let mut pairs = Vec::with_capacity(2 * heads.len());
             let messages = heads.iter().map(|head| build_salt_message(seed, head.0));
             Hash::compute_each(messages, |salt| {
@@ -155,11 +196,12 @@ impl StatementTree {
             TreeKind::Statements.hash_level(&mut pairs);
             nodes.copy_from_slice(&pairs);
         }
-        Self {
-            heads,
-            salt_seed,
-            tree: MerkleTree::new(TreeKind::Statements, nodes),
-        }
+        self.tree = MerkleTree::new(TreeKind::Statements, nodes);
+    }
+
+    /// The hash of each head's [`crate::settlement::Account`], or none in a network without settlement.
+    pub fn get_account_hashes(&self) -> &[Hash] {
+        &self.account_hashes
     }
 
     /// The seed of the salts, from protocol version 3 on.
@@ -182,7 +224,10 @@ impl StatementTree {
         let index = self.find_index(member)?;
         let salt = (self.salt_seed.iter())
             .map(|seed| Sibling::Right(Hash::compute(&[&build_salt_message(seed, member)])));
-        let path = salt.chain(self.tree.build_path(index)).collect();
+        let account = self.account_hashes.get(index).copied().map(Sibling::Right);
+        let path = (account.into_iter().chain(salt))
+            .chain(self.tree.build_path(index))
+            .collect();
         Some((self.heads[index].1, path))
     }
 
@@ -222,8 +267,15 @@ impl StatementTree {
         }
     }
 
-    /// `salt` is [`Block::compute_salt`] from protocol version 3 on.
-    pub(crate) fn append_block(&mut self, block: &Block, outcomes: &[Outcome], salt: Option<Hash>) {
+    /// `salt` is [`Block::compute_salt`] from protocol version 3 on. `accounts` are all accounts'
+    /// hashes after the block, and the indexes of those that are new or changed.
+    pub(crate) fn append_block(
+        &mut self,
+        block: &Block,
+        outcomes: &[Outcome],
+        salt: Option<Hash>,
+        accounts: Option<(Arc<Vec<Hash>>, Vec<usize>)>,
+    ) {
         let header = block.get_header();
         let body_hashes = Vec::from_iter(block.iter_body_hashes());
         let mut changed_indexes = Vec::new();
@@ -242,14 +294,24 @@ impl StatementTree {
             ));
             changed_indexes.push(index);
         }
+        if let Some((account_hashes, indexes)) = accounts {
+            self.account_hashes = account_hashes;
+            if changed_indexes != indexes {
+                changed_indexes.extend(indexes);
+                changed_indexes.sort();
+                changed_indexes.dedup();
+            }
+        }
+        self.hash_members(&changed_indexes);
         let Some(salt) = salt else {
-            let build_leaf = |index: usize| (index, hash_leaf(&self.heads[index]));
+            let build_leaf = |index: usize| (index, self.member_nodes[index]);
             let leaves = changed_indexes.into_iter().map(build_leaf).collect();
             return self.tree.replace_leaves(leaves);
         };
         let previous_seed = self.salt_seed.unwrap_or(Hash([0; 32]));
         let seed = Hash::compute_in_domain("delmora/v3/salt-seed", &[&previous_seed.0, &salt.0]);
-        *self = Self::new(std::mem::take(&mut self.heads), Some(seed));
+        self.salt_seed = Some(seed);
+        self.rebuild_tree();
     }
 }
 

@@ -168,7 +168,7 @@ impl EntrySet {
             };
             // `Early` and `Expired` decide nothing: a later slot can have another timestamp.
             let is_decided = |entry: &Arc<PendingTransfer>| match outcome {
-                Outcome::Applied | Outcome::Marked => is_same_body(entry) || is_covered(entry),
+                Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded => is_same_body(entry) || is_covered(entry),
                 Outcome::Early | Outcome::Expired => false,
                 Outcome::Duplicate
                 | Outcome::Conflict

@@ -43,21 +43,27 @@ struct Page {
     heads: Vec<(MemberId, StatementHead)>,
     /// The concatenated runs of each of those members.
     runs: Vec<Extent>,
-    /// The page ends before it in a period that ends before protocol version 3.
+    /// The seed of the salts from protocol version 3 on, then with settlement each member's account hash.
     #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
-    salt_seed: Option<Hash>,
+    hashes: Vec<Hash>,
 }
 
-fn write_trailing<W: Write>(hash: &Option<Hash>, writer: &mut W) -> io::Result<()> {
-    hash.iter().try_for_each(|hash| hash.serialize(writer))
+impl Page {
+    fn build_tree(self) -> StatementTree {
+        let mut hashes = self.hashes.into_iter();
+        let salt_seed = hashes.next();
+        StatementTree::with_accounts(self.heads, salt_seed, Arc::new(hashes.collect()))
+    }
 }
 
-fn read_trailing<R: Read>(reader: &mut R) -> io::Result<Option<Hash>> {
+fn write_trailing<W: Write>(hashes: &[Hash], writer: &mut W) -> io::Result<()> {
+    hashes.iter().try_for_each(|hash| hash.serialize(writer))
+}
+
+fn read_trailing<R: Read>(reader: &mut R) -> io::Result<Vec<Hash>> {
     let mut bytes = Vec::new();
     reader.read_to_end(&mut bytes)?;
-    (!bytes.is_empty())
-        .then(|| borsh::from_slice(&bytes))
-        .transpose()
+    (bytes.chunks(size_of::<Hash>()).map(borsh::from_slice)).collect()
 }
 
 pub(super) fn format_name(period: Period) -> String {
@@ -75,6 +81,8 @@ pub(super) fn parse_name(name: &str) -> Option<Slot> {
 
 fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> Vec<u8> {
     let (mut snapshot, mut content) = (state.to_snapshot(), Vec::new());
+    let statements = state.get_statements();
+    let mut account_hashes = statements.get_account_hashes().chunks(MEMBERS_PER_PAGE);
     let append_page = |heads: &[(MemberId, StatementHead)]| {
         let append_runs = |(member, _): &(MemberId, StatementHead)| {
             let runs: Vec<_> = slots.iter().map(|slot| slot.get_run(*member)).collect();
@@ -83,12 +91,14 @@ fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> V
         let page = Page {
             heads: heads.to_vec(),
             runs: heads.iter().map(append_runs).collect(),
-            salt_seed: state.get_statements().get_salt_seed(),
+            hashes: (statements.get_salt_seed().into_iter())
+                .chain(account_hashes.next().into_iter().flatten().copied())
+                .collect(),
         };
         PageEntry {
             first_member: heads[0].0,
             page: Extent::append_value(&mut content, &page),
-            root: StatementTree::new(page.heads, page.salt_seed).compute_root(),
+            root: page.build_tree().compute_root(),
         }
     };
     let header = Header {
@@ -215,7 +225,7 @@ impl PeriodFile {
     pub fn read_head(&self, member: MemberId) -> Result<Option<(StatementHead, Vec<Sibling>)>> {
         let (page, index) = self.read_page(member)?;
         let roots = self.header.pages.iter().map(|entry| entry.root).collect();
-        let proof = StatementTree::new(page.heads, page.salt_seed).build_proof(member);
+        let proof = page.build_tree().build_proof(member);
         Ok(proof.map(|(head, path)| {
             (
                 head,

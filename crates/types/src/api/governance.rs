@@ -7,6 +7,7 @@ use crate::governance::{
     Amendment, Change, ConfigurationProof, Governance, GovernanceRecord, Participant,
     ValidatorAction,
 };
+use crate::settlement::AgentRecord;
 use crate::{
     ChainState, Configuration, Genesis, Hash, MemberId, Result, Signature, SignatureSet, Slot,
     SlotProof, ValidatorIndex,
@@ -121,6 +122,11 @@ pub enum RecordRequest {
         last_slot: Slot,
         signature: Signature,
     },
+    /// The settlement agent sets caps, or closes or settles a cycle.
+    Settlement {
+        record: AgentRecord,
+        signature: Signature,
+    },
 }
 
 impl RecordRequest {
@@ -151,6 +157,9 @@ impl RecordRequest {
                 signature,
             },
             GovernanceRecord::Validator { .. } => return None,
+            GovernanceRecord::Settlement { record, signature } => {
+                Self::Settlement { record, signature }
+            }
         })
     }
 }
@@ -168,6 +177,9 @@ impl From<RecordRequest> for GovernanceRecord {
                 change_count,
                 signature,
             },
+            RecordRequest::Settlement { record, signature } => {
+                Self::Settlement { record, signature }
+            }
             RecordRequest::SetAddress {
                 validator,
                 address,

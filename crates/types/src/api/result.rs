@@ -6,7 +6,7 @@ use uuid::Uuid;
 
 use crate::{AbsenceCertificate, MemberId, Receipt, Slot, Transfer, TransferKey};
 
-/// What a validator knows about a transfer. Only `finalized`, `conflict`, `cancelled` and `expired` have proofs.
+/// What a validator knows about a transfer. Only `finalized`, `conflict`, `cancelled`, `limit_exceeded` and `expired` have proofs.
 #[derive(
     Clone,
     Copy,
@@ -45,6 +45,8 @@ pub enum TransferStatus {
     OverQuota = 9,
     /// The id is permanent, and the member has not migrated. The submission has not used the id.
     Unmigrated = 10,
+    /// A payment over its debtor's cap used its id in `slot`. Nothing with this id is ever paid.
+    LimitExceeded = 11,
 }
 
 /// The result of submitting or looking up one transfer.
@@ -56,13 +58,13 @@ pub struct TransferResult {
     pub id: Option<Uuid>,
     /// The state of the transfer.
     pub status: TransferStatus,
-    /// The slot in which the id was used, for `finalized`, `conflict` and `cancelled`.
+    /// The slot in which the id was used, for `finalized`, `conflict`, `cancelled` and `limit_exceeded`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slot: Option<Slot>,
     /// The cause of `rejected`, `overloaded`, `indeterminate`, `over_quota` and `unmigrated`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
-    /// The proof that the finalized transfer took effect in `slot`.
+    /// The proof that the finalized transfer took effect in `slot`, or for `limit_exceeded` was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
     /// The finalized transfer, in lookups and wherever its body is not the submitted one.

@@ -70,6 +70,8 @@ pub enum Verdict {
     Conflict,
     /// The cancel marker in `transfer` used its id.
     Cancelled,
+    /// Its id was used by a payment over the debtor's cap: this one, or the one in `transfer`.
+    LimitExceeded,
     /// This attempt never took effect and never will.
     Expired {
         /// Whether the id is dated and its range has ended, so that no other attempt does either.
@@ -265,8 +267,11 @@ impl TransferResult {
             "transfer",
             "its debtor_member or id is not the submitted one"
         );
-        receipt.verify_inclusion(applied)?;
+        let outcome = receipt.verify_use(applied)?;
         verifier.verify_slot_proof(receipt)?;
+        if outcome == Outcome::LimitExceeded {
+            return Ok(Some(Verdict::LimitExceeded));
+        }
         let parameters = &verifier.get_parameters();
         let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted)
             .classify_payment(claim, None, parameters);

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Participant;
 use crate::error::ensure;
-use crate::identity_state::IdLimitChange;
 use crate::parameters::{MAX_JSON_INTEGER, check_range};
+use crate::settlement::CycleSchedule;
 use crate::{
     Configuration, ConfigurationContents, Error, Hash, MemberId, MemberInfo, Parameters,
     ProtocolVersion, PublicKey, Result, Transfer, ValidatorIndex, build_signed_message, codec,
@@ -77,9 +77,26 @@ pub enum Operation {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         import_allowance: Option<u64>,
     },
+    /// From protocol version 4 on, sets the key of the settlement agent (N3). Like the next two, it
+    /// applies from the next slot.
+    SetSettlementAgent { public_key: PublicKey },
+    /// Switches net debit caps on or off (N2).
+    SetCapEnforcement { is_enforced: bool },
+    /// Sets the times at which cycles close, or with null leaves that to the agent (N4).
+    SetCycleSchedule { schedule: Option<CycleSchedule> },
 }
 
 impl Operation {
+    /// Returns whether it changes the terms of settlement.
+    pub fn changes_settlement(&self) -> bool {
+        matches!(
+            self,
+            Self::SetSettlementAgent { .. }
+                | Self::SetCapEnforcement { .. }
+                | Self::SetCycleSchedule { .. }
+        )
+    }
+
     /// Returns whether it needs a key generation (G4).
     pub fn changes_validator_set(&self) -> bool {
         matches!(
@@ -171,21 +188,11 @@ impl Change {
             })
     }
 
-    pub(super) fn iter_limit_changes(&self) -> impl Iterator<Item = IdLimitChange> {
-        self.operations
-            .iter()
-            .filter_map(|operation| match *operation {
-                Operation::SetIdLimits {
-                    id,
-                    quota,
-                    import_allowance,
-                } => Some(IdLimitChange {
-                    member: id,
-                    quota,
-                    import_allowance,
-                }),
-                _ => None,
-            })
+    /// Iterates over the operations that change the state of protocol version 4, and no configuration.
+    pub(super) fn iter_state_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.operations.iter().filter(|operation| {
+            operation.changes_settlement() || matches!(operation, Operation::SetIdLimits { .. })
+        })
     }
 
     /// Returns the bytes that an operator signs with its validator's key.
@@ -267,7 +274,11 @@ impl Change {
                     let validator = validator.ok_or_else(|| reject_validator(index))?;
                     (validator.region, validator.address) = (region, address);
                 }
-                Operation::CancelValidatorChange => {}
+                Operation::CancelValidatorChange | Operation::SetCapEnforcement { .. } => {}
+                Operation::SetSettlementAgent { public_key } => public_key.validate_point()?,
+                Operation::SetCycleSchedule { schedule } => {
+                    (schedule.iter()).try_for_each(CycleSchedule::validate_ranges)?
+                }
                 Operation::SetIdLimits {
                     id,
                     quota,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Change, Dealing};
+use crate::settlement::AgentRecord;
 use crate::{
     Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, Result, SecretKey, Signature,
     SignatureSet, Slot, ValidatorIndex, build_signed_message, codec,
@@ -85,6 +86,11 @@ pub enum GovernanceRecord {
         action: ValidatorAction,
         signature: Signature,
     },
+    /// The settlement agent's signature on [`AgentRecord::build_message`].
+    Settlement {
+        record: AgentRecord,
+        signature: Signature,
+    },
 }
 
 const CHANGE_TAG: u8 = 0;
@@ -92,6 +98,7 @@ const SUSPENSION_TAG: u8 = 1;
 const VALIDATOR_TAG: u8 = 2;
 /// A release without protocol version 3 cannot decode this tag, and so skips the record.
 const EXPIRING_CHANGE_TAG: u8 = 3;
+const SETTLEMENT_TAG: u8 = 4;
 
 impl BorshSerialize for GovernanceRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -113,6 +120,9 @@ impl BorshSerialize for GovernanceRecord {
                 action,
                 signature,
             } => (VALIDATOR_TAG, validator, action, signature).serialize(writer),
+            Self::Settlement { record, signature } => {
+                (SETTLEMENT_TAG, record, signature).serialize(writer)
+            }
         }
     }
 }
@@ -138,6 +148,10 @@ impl BorshDeserialize for GovernanceRecord {
             VALIDATOR_TAG => Self::Validator {
                 validator: ValidatorIndex::deserialize_reader(reader)?,
                 action: ValidatorAction::deserialize_reader(reader)?,
+                signature: Signature::deserialize_reader(reader)?,
+            },
+            SETTLEMENT_TAG => Self::Settlement {
+                record: AgentRecord::deserialize_reader(reader)?,
                 signature: Signature::deserialize_reader(reader)?,
             },
             tag => return Err(Error::reject_field("record", format!("unknown tag {tag}")).into()),
@@ -170,6 +184,12 @@ impl GovernanceRecord {
             change_count,
             signature,
         }
+    }
+
+    /// Returns `record` with the signature of the settlement agent's `secret_key`.
+    pub fn sign_agent_record(network_id: &Hash, secret_key: &SecretKey, record: AgentRecord) -> Self {
+        let signature = secret_key.sign(&record.build_message(network_id));
+        Self::Settlement { record, signature }
     }
 
     /// Decodes [`Batch::get_record`].

@@ -109,10 +109,13 @@ impl Governance {
         genesis: &Genesis,
         mut state: Arc<GovernanceSnapshot>,
     ) -> Result<Self> {
-        if let Some(quota) = genesis.get_parameters().permanent_id_quota
+        let initial = genesis.get_parameters();
+        if (initial.permanent_id_quota.is_some() || initial.settlement.is_some())
             && let Some(anchored) = &mut Arc::make_mut(&mut state).anchored
         {
-            Arc::make_mut(anchored).parameters.permanent_id_quota = Some(quota);
+            let parameters = &mut Arc::make_mut(anchored).parameters;
+            parameters.permanent_id_quota = initial.permanent_id_quota;
+            parameters.settlement = initial.settlement.clone();
         }
         let mut configuration = match &state.anchored {
             Some(contents) => {

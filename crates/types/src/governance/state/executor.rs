@@ -9,7 +9,6 @@ use crate::governance::record::build_suspension_message;
 use crate::governance::{
     Amendment, Change, GovernanceRecord, Operation, ValidatorAction, ValidatorChange,
 };
-use crate::identity_state::IdLimitChange;
 use crate::{
     Configuration, ConfigurationContents, Error, GenesisVerifier, ProtocolVersion, PublicKey,
     Result, Signature, Slot, ValidatorIndex,
@@ -39,7 +38,7 @@ pub(super) struct Executor<'a> {
     contents: ConfigurationContents,
     reveal_count: usize,
     approval_check_count: usize,
-    pub(super) limit_changes: Vec<IdLimitChange>,
+    pub(super) state_operations: Vec<Operation>,
 }
 
 impl<'a> Executor<'a> {
@@ -62,7 +61,7 @@ impl<'a> Executor<'a> {
             contents,
             reveal_count: 0,
             approval_check_count: 0,
-            limit_changes: Vec::new(),
+            state_operations: Vec::new(),
         }
     }
 
@@ -118,6 +117,8 @@ impl<'a> Executor<'a> {
                 action,
                 signature,
             } => self.execute_action(validator, action, &signature),
+            // The settlement state executes it, after the block's transfers.
+            GovernanceRecord::Settlement { .. } => Ok(()),
         }
     }
 
@@ -137,9 +138,9 @@ impl<'a> Executor<'a> {
         );
         // Release 0.4.0 cannot decode such a record, so it must not count among the approval checks.
         ensure!(
-            rules.has_permanent_ids() || change.iter_limit_changes().next().is_none(),
+            rules.has_permanent_ids() || change.iter_state_operations().next().is_none(),
             "operations",
-            "limits on ids need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
+            "limits on ids and terms of settlement need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
@@ -196,7 +197,7 @@ impl<'a> Executor<'a> {
             self.state.change_count,
             self.state.next_validator_index,
         ) = (contents, change.number, next_index);
-        self.limit_changes.extend(change.iter_limit_changes());
+        (self.state_operations).extend(change.iter_state_operations().cloned());
         if participants.is_some()
             || change
                 .operations

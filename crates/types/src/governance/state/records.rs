@@ -2,8 +2,7 @@
 
 use super::Governance;
 use super::executor::Executor;
-use crate::governance::{Change, GovernanceRecord};
-use crate::identity_state::IdLimitChange;
+use crate::governance::{Change, GovernanceRecord, Operation};
 use crate::memoization::memoize_result;
 use crate::{Batch, Block, ChainLink, Result, Slot};
 
@@ -43,12 +42,12 @@ impl Governance {
         self.state.check_cancellation(change)
     }
 
-    /// Executes the records of `block`, which follows `parent`, and returns their changes of the identity state.
+    /// Executes the records of `block`, which follows `parent`, and returns their operations that change no configuration.
     pub(crate) fn execute_block(
         &mut self,
         parent: &ChainLink,
         block: &Block,
-    ) -> Vec<IdLimitChange> {
+    ) -> Vec<Operation> {
         let slot = parent.slot.next();
         // A configuration is removed in its last slot, so this comes first.
         let version = self.get_configuration(slot).get_protocol_version();
@@ -75,16 +74,16 @@ impl Governance {
                 let _ = executor.execute_record(record);
             }
             (
-                std::mem::take(&mut executor.limit_changes),
+                std::mem::take(&mut executor.state_operations),
                 executor.finish_slot(),
             )
         };
         let input = (self.clone(), slot, version);
-        let (limit_changes, governance) =
+        let (state_operations, governance) =
             memoize_result(block.get_block_hash(), &input, execute_records);
         if let Some(governance) = governance {
             *self = governance;
         }
-        limit_changes
+        state_operations
     }
 }

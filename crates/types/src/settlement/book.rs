@@ -1,0 +1,85 @@
+//! All members' caps and totals in one currency.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::account::CurrencyAccount;
+use super::totals::{CurrencyCode, Totals};
+use crate::{MemberId, Slot};
+
+/// One element for each member, in ascending order of id. States share it until it changes.
+pub(super) type Column<T> = Arc<Vec<T>>;
+
+/// The stored state of one currency.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Book {
+    pub currency: CurrencyCode,
+    pub first_slot: Slot,
+    pub default_cap_minor: u64,
+    pub own_caps_minor: Arc<BTreeMap<MemberId, u64>>,
+    pub earlier_totals: Column<Totals>,
+    /// One for each cycle of the state.
+    pub cycle_totals: Vec<Column<Totals>>,
+}
+
+impl Book {
+    pub fn new(
+        currency: CurrencyCode,
+        first_slot: Slot,
+        member_count: usize,
+        cycle_count: usize,
+    ) -> Self {
+        let zeros = Arc::new(vec![Totals::default(); member_count]);
+        Self {
+            currency,
+            first_slot,
+            default_cap_minor: 0,
+            own_caps_minor: Arc::default(),
+            cycle_totals: vec![zeros.clone(); cycle_count],
+            earlier_totals: zeros,
+        }
+    }
+
+    pub fn get_cap_minor(&self, member: MemberId) -> u64 {
+        *(self.own_caps_minor.get(&member)).unwrap_or(&self.default_cap_minor)
+    }
+
+    pub fn get_open_totals(&self) -> &[Totals] {
+        self.cycle_totals.last().expect("one cycle is open")
+    }
+
+    pub fn get_open_totals_mut(&mut self) -> &mut [Totals] {
+        Arc::make_mut(self.cycle_totals.last_mut().expect("one cycle is open")).as_mut_slice()
+    }
+
+    pub fn build_account(&self, member: MemberId, member_index: usize) -> CurrencyAccount {
+        CurrencyAccount {
+            currency: self.currency,
+            first_slot: self.first_slot,
+            cap_minor: self.get_cap_minor(member),
+            earlier_totals: self.earlier_totals[member_index],
+            cycle_totals: Vec::from_iter(self.cycle_totals.iter().map(|all| all[member_index])),
+        }
+    }
+
+    /// Adds the oldest `removed_count` cycles to `earlier_totals`, and opens a cycle.
+    pub fn open_cycle(&mut self, removed_count: usize) {
+        for removed in self.cycle_totals.drain(..removed_count) {
+            let sums = Arc::make_mut(&mut self.earlier_totals).iter_mut();
+            (sums.zip(removed.iter())).for_each(|(sum, totals)| *sum = *sum + *totals);
+        }
+        let zeros = vec![Totals::default(); self.earlier_totals.len()];
+        self.cycle_totals.push(Arc::new(zeros));
+    }
+
+    /// `old_indexes` has each member's former index, or `None` for a new member.
+    pub fn reindex_members(&mut self, old_indexes: &[Option<usize>]) {
+        for column in (self.cycle_totals.iter_mut()).chain([&mut self.earlier_totals]) {
+            let get_totals = |index: &Option<usize>| index.map(|index| column[index]);
+            let totals = old_indexes.iter().map(get_totals);
+            *column = Arc::new(totals.map(Option::unwrap_or_default).collect());
+        }
+    }
+}
