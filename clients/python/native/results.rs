@@ -34,6 +34,7 @@ impl Answer {
             Resolution::Duplicate(finality) => (PaymentStatus::PaidBeforeDate, finality),
             Resolution::Conflict(finality) => (PaymentStatus::Conflict, finality),
             Resolution::Cancelled(finality) => (PaymentStatus::Cancelled, finality),
+            Resolution::LimitExceeded(finality) => (PaymentStatus::LimitExceeded, finality),
             Resolution::Expired { is_final } => return PaymentStatus::Expired { is_final }.into(),
         };
         Self::from_use(status, submitted, finality)
@@ -54,6 +55,7 @@ impl Answer {
             PaymentStatus::Finalized => get_status!("FINALIZED"),
             PaymentStatus::Conflict => get_status!("CONFLICT"),
             PaymentStatus::Cancelled => get_status!("CANCELLED"),
+            PaymentStatus::LimitExceeded => get_status!("LIMIT_EXCEEDED"),
             PaymentStatus::PaidBeforeDate => get_status!("DUPLICATE"),
             PaymentStatus::Expired { .. } => get_status!("EXPIRED"),
             PaymentStatus::Pending => get_status!("PENDING"),
@@ -106,6 +108,10 @@ impl From<Lookup> for Answer {
             Lookup::Cancelled { finality } => Self {
                 proof: (finality.applied_transfer).zip(Some(finality.receipt)),
                 ..PaymentStatus::Cancelled.into()
+            },
+            Lookup::LimitExceeded { finality } => Self {
+                proof: (finality.applied_transfer).zip(Some(finality.receipt)),
+                ..PaymentStatus::LimitExceeded.into()
             },
             Lookup::Expired { is_final } => PaymentStatus::Expired { is_final }.into(),
             Lookup::Indeterminate { reason } => Error::Indeterminate { reason }.into(),

@@ -25,7 +25,7 @@ const CLOSURE_REASONS: [&str; 7] = [
     "handshake_failed",
 ];
 /// Label values of the statuses, by discriminant.
-const STATUS_LABELS: [&str; 11] = [
+const STATUS_LABELS: [&str; 12] = [
     "finalized",
     "conflict",
     "expired",
@@ -37,6 +37,7 @@ const STATUS_LABELS: [&str; 11] = [
     "cancelled",
     "over_quota",
     "unmigrated",
+    "limit_exceeded",
 ];
 const LATENCY_BUCKETS_SECONDS: [f64; 14] = [
     0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.75, 0.9, 1.2, 1.5, 2.5, 5.0, 10.0, 30.0,

@@ -19,6 +19,8 @@ pub enum RowStatus {
     AlreadyFinalized,
     /// A cancel marker used its id.
     Cancelled,
+    /// It was over its debtor's net debit cap.
+    LimitExceeded,
     /// An equal transfer with this id took effect under an earlier date.
     PaidBeforeDate,
     /// The id took effect with other content.
@@ -51,6 +53,7 @@ impl RowStatus {
             Self::Finalized => "finalized",
             Self::AlreadyFinalized => "already_finalized",
             Self::Cancelled => "cancelled",
+            Self::LimitExceeded => "limit_exceeded",
             Self::PaidBeforeDate => "paid_before_date",
             Self::Conflict => "conflict",
             Self::Expired { .. } => "expired",
@@ -75,7 +78,7 @@ impl RowStatus {
         self.is_finalized()
             || matches!(
                 self,
-                Cancelled | PaidBeforeDate | Conflict | Expired { is_final: true }
+                Cancelled | LimitExceeded | PaidBeforeDate | Conflict | Expired { is_final: true }
             )
     }
 }
@@ -86,6 +89,7 @@ impl From<PaymentStatus> for RowStatus {
             PaymentStatus::Finalized => Self::Finalized,
             PaymentStatus::Conflict => Self::Conflict,
             PaymentStatus::Cancelled => Self::Cancelled,
+            PaymentStatus::LimitExceeded => Self::LimitExceeded,
             PaymentStatus::PaidBeforeDate => Self::PaidBeforeDate,
             PaymentStatus::Expired { is_final } => Self::Expired { is_final },
             PaymentStatus::Pending => Self::Pending,
@@ -169,6 +173,10 @@ impl RowResult {
         let (mut status, mut reasons) = (RowStatus::from(result.status), Vec::new());
         match (subject, status) {
             (_, RowStatus::Cancelled) => {}
+            (_, RowStatus::LimitExceeded) => reasons.push(format!(
+                "{} was over the debtor's net debit cap, and is not paid. To try again, submit it with --retry-refused",
+                describe_amount(applied.get_amount_minor().into(), applied.get_currency())
+            )),
             (Subject::Id(_), _) => reasons.push(describe_content(applied)),
             (Subject::Row(row), RowStatus::Conflict) => {
                 reasons.extend(describe_differences(row, applied));

@@ -12,6 +12,8 @@ pub(crate) struct ProvedUse {
     pub finality: Box<Finality>,
     /// Whether the id has no other use. Protocol versions 2 and 3 may have paid it again.
     pub is_only_use: bool,
+    /// Whether the body was over its debtor's cap, and so is not paid.
+    pub is_refused: bool,
     /// Whether the result proves that the attempt is this use, or never takes effect.
     pub decides_attempt: bool,
 }
@@ -47,7 +49,9 @@ impl IdState {
         };
         let transfer = result.transfer.take().or_else(|| submitted.cloned())?;
         Some(Self::Used(ProvedUse {
-            is_only_use: receipt.proves_only_use(transfer.as_ref(), verifier),
+            is_refused: verdict == Some(Verdict::LimitExceeded),
+            is_only_use: verdict == Some(Verdict::LimitExceeded)
+                || receipt.proves_only_use(transfer.as_ref(), verifier),
             decides_attempt: verdict.is_some_and(|verdict| verdict != Verdict::Skipped),
             finality: Box::new(Finality::new(validator, receipt)),
             transfer,

@@ -44,6 +44,9 @@ pub enum Resolution {
     Conflict(Finality),
     /// The cancel marker in `applied_transfer` used the id. No attempt of this payment takes effect.
     Cancelled(Finality),
+    /// The id was used by a payment over its debtor's net debit cap: this one, or `applied_transfer`.
+    /// Nothing with this id is ever paid.
+    LimitExceeded(Finality),
     /// A quorum attests that its deadline passed before it took effect.
     Expired {
         /// Whether the id is dated and its range has ended. Otherwise the payment is open, because another
@@ -80,6 +83,11 @@ pub enum Lookup {
         /// The verified proof, with the marker in `applied_transfer`.
         finality: Box<Finality>,
     },
+    /// A payment over its debtor's net debit cap used the id. It is not paid.
+    LimitExceeded {
+        /// The verified proof, with that payment in `applied_transfer`.
+        finality: Box<Finality>,
+    },
     /// The validators lack the history to tell whether it took effect. Or the id took effect before protocol
     /// version 4, and nothing proves yet that this body never does.
     Indeterminate {
@@ -101,6 +109,8 @@ pub enum PaymentStatus {
     Conflict,
     /// A cancel marker used its id, or the id of its renewal.
     Cancelled,
+    /// It was over its debtor's net debit cap, and no retry is known. Only an explicit retry can pay it.
+    LimitExceeded,
     /// Equal content took effect with its id before its first date, or under an earlier date. It is unpaid.
     PaidBeforeDate,
     /// The attempt's deadline passed before it took effect.
@@ -123,12 +133,18 @@ pub enum PaymentStatus {
 }
 
 impl PaymentStatus {
-    /// Returns whether the status is proved and never changes. Only an explicit renewal follows a final `Expired`.
+    /// Returns whether the status is proved and never changes. Only an explicit renewal follows a final `Expired`,
+    /// and only an explicit retry follows `LimitExceeded`.
     pub fn is_final(self) -> bool {
         use PaymentStatus::*;
         matches!(
             self,
-            Finalized | Conflict | Cancelled | PaidBeforeDate | Expired { is_final: true }
+            Finalized
+                | Conflict
+                | Cancelled
+                | LimitExceeded
+                | PaidBeforeDate
+                | Expired { is_final: true }
         )
     }
 
@@ -138,6 +154,7 @@ impl PaymentStatus {
             Self::Finalized => "finalized",
             Self::Conflict => "conflict",
             Self::Cancelled => "cancelled",
+            Self::LimitExceeded => "limit_exceeded",
             Self::PaidBeforeDate => "paid_before_date",
             Self::Expired { .. } => "expired",
             Self::Pending => "pending",
@@ -155,7 +172,8 @@ impl PaymentStatus {
 pub struct PaymentResult {
     /// The status.
     pub status: PaymentStatus,
-    /// The body that used the id, and its verified proof. It may be a marker, or a renewal with the derived id.
+    /// The body that used the id, and its verified proof. It may be a marker, a refused payment, or a
+    /// renewal or retry with a derived id.
     pub applied: Option<(Transfer, Box<Finality>)>,
     /// The cause of an open status, or empty.
     pub reason: String,
@@ -206,13 +224,14 @@ impl From<Error> for PaymentResult {
 }
 
 impl PaymentResult {
-    /// `verdict` must be a result of `IdUse::classify_payment`.
+    /// `verdict` must be `LimitExceeded` or a result of `IdUse::classify_payment`.
     pub(crate) fn from_use(verdict: Verdict, applied: (Transfer, Box<Finality>)) -> Self {
         let status = match verdict {
             Verdict::Finalized => PaymentStatus::Finalized,
             Verdict::Duplicate => PaymentStatus::PaidBeforeDate,
             Verdict::Conflict => PaymentStatus::Conflict,
             Verdict::Cancelled => PaymentStatus::Cancelled,
+            Verdict::LimitExceeded => PaymentStatus::LimitExceeded,
             Verdict::Skipped | Verdict::Expired { .. } => {
                 unreachable!("{verdict:?} is no use of an id")
             }
@@ -235,6 +254,9 @@ impl PaymentResult {
             (PaymentStatus::PaidBeforeDate, Some(finality)) => Ok(Resolution::Duplicate(finality)),
             (PaymentStatus::Conflict, Some(finality)) => Ok(Resolution::Conflict(finality)),
             (PaymentStatus::Cancelled, Some(finality)) => Ok(Resolution::Cancelled(finality)),
+            (PaymentStatus::LimitExceeded, Some(finality)) => {
+                Ok(Resolution::LimitExceeded(finality))
+            }
             (PaymentStatus::Expired { is_final }, _) => Ok(Resolution::Expired { is_final }),
             _ => Err(self.error.unwrap_or(Error::Indeterminate {
                 reason: self.reason,
@@ -254,6 +276,10 @@ impl From<PaymentResult> for Lookup {
             (Cancelled, Some((marker, mut finality))) => {
                 finality.applied_transfer = Some(marker);
                 Self::Cancelled { finality }
+            }
+            (LimitExceeded, Some((transfer, mut finality))) => {
+                finality.applied_transfer = Some(transfer);
+                Self::LimitExceeded { finality }
             }
             (Expired { is_final }, _) => Self::Expired { is_final },
             (Pending, _) => Self::Pending,

@@ -96,6 +96,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .context("--genesis-time is before 1970")?;
             let parameters = Parameters {
                 permanent_id_quota,
+                settlement: None,
                 genesis_time_ms,
                 slot_interval_ms,
                 max_block_bytes,

@@ -82,7 +82,10 @@ impl Executor<'_> {
                 return Outcome::OverQuota;
             };
             self.entries[key_index] =
-                Some(self.rules.build_entry(&key, self.header, &fingerprints, outcome));
+                Some(
+                    self.rules
+                        .build_entry(&key, self.header, &fingerprints, outcome),
+                );
             (imported.into_iter()).for_each(|(index, entry)| self.extend_entry(index, entry));
         } else if let Some(entry) = entry
             && last_ms > entry.retain_until_ms

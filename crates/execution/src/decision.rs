@@ -86,7 +86,8 @@ pub(crate) fn apply_cap(
     transfer: TransferRef<'_>,
     outcome: Outcome,
 ) -> Outcome {
-    let is_refused = outcome == Outcome::Applied && caps.is_some_and(|caps| !caps.try_debit(transfer));
+    let is_refused =
+        outcome == Outcome::Applied && caps.is_some_and(|caps| !caps.try_debit(transfer));
     match is_refused && !WindowMutation::IgnoreCap.is_enabled() {
         true => Outcome::LimitExceeded,
         false => outcome,

@@ -181,7 +181,9 @@ impl ChainState {
             "its identity state starts after its last slot"
         );
         ensure!(
-            snapshot.settlement.is_none() || snapshot.identity.is_some() || last_slot == Some(Slot(0)),
+            snapshot.settlement.is_none()
+                || snapshot.identity.is_some()
+                || last_slot == Some(Slot(0)),
             "snapshot",
             "it has a settlement state before protocol version 4"
         );
@@ -193,7 +195,11 @@ impl ChainState {
         let state = Self {
             governance: Governance::from_snapshot(genesis, snapshot.governance)?,
             links: snapshot.links,
-            statements: StatementTree::with_accounts(snapshot.heads, snapshot.salt_seed, account_hashes),
+            statements: StatementTree::with_accounts(
+                snapshot.heads,
+                snapshot.salt_seed,
+                account_hashes,
+            ),
             leaders: snapshot.leaders,
             identity: snapshot.identity.map(|identity| *identity),
             settlement,
@@ -503,13 +509,15 @@ impl ChainState {
         starts_ms: RangeInclusive<u64>,
     ) -> Option<(Arc<Vec<Hash>>, Vec<usize>)> {
         let latest = self.governance.get_latest();
-        let is_new = self.settlement.is_none() && operations.iter().any(Operation::changes_settlement);
+        let is_new =
+            self.settlement.is_none() && operations.iter().any(Operation::changes_settlement);
         if is_new {
             let first_slot = block.get_header().slot.next();
             self.settlement = Some(SettlementState::new(first_slot, latest.get_members()));
         }
         let settlement = self.settlement.as_mut()?;
-        let mut indexes = settlement.append_block((block, outcomes), (latest, operations), starts_ms);
+        let mut indexes =
+            settlement.append_block((block, outcomes), (latest, operations), starts_ms);
         if is_new {
             indexes = (0..latest.get_members().len()).collect();
         }
@@ -557,7 +565,9 @@ impl ChainState {
             state.statements.add_members(latest.get_members());
             let has_salt = self.get_configuration().get_rules().has_salts();
             let salt = has_salt.then(|| block.compute_salt());
-            state.statements.append_block(block, &outcomes, salt, accounts);
+            state
+                .statements
+                .append_block(block, &outcomes, salt, accounts);
             let summary = ExecutionSummary {
                 outcomes_root: OutcomeTree::new(block, &outcomes).compute_root(),
                 statements_root: state.statements.compute_root(),

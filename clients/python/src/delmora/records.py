@@ -23,6 +23,7 @@ class Status(Enum):
     CANCELLED = 9
     OVER_QUOTA = 10
     UNMIGRATED = 11
+    LIMIT_EXCEEDED = 12
 
 
 class Outcome(IntEnum):
@@ -36,6 +37,7 @@ class Outcome(IntEnum):
     MARKED = 5
     OVER_QUOTA = 6
     UNMIGRATED = 7
+    LIMIT_EXCEEDED = 8
 
 
 OUTCOMES = tuple(Outcome)
@@ -46,7 +48,7 @@ class Result:
     """`transfer` and `receipt` are present, and verified, exactly if `status` is FINALIZED.
 
     `transfer` is the body that took effect, which may have another deadline than the submitted one. For DUPLICATE,
-    CONFLICT and CANCELLED, `other_use` is the body that used the id, with its receipt.
+    CONFLICT, CANCELLED and LIMIT_EXCEEDED, `other_use` is the body that used the id, with its receipt.
     Unless `is_final`, the payment may still take effect, and `reason` may say what prevents that now.
     """
 

@@ -77,6 +77,9 @@ impl Answer {
 
     /// Returns the answer for `body`, or for a lookup, given that `entry` records its key.
     pub fn from_entry(key: TransferKey, body: Option<&Fingerprints>, entry: IndexEntry) -> Self {
+        if entry.is_refusal() {
+            return Self::new(key, TransferStatus::LimitExceeded).with_slot(entry.slot);
+        }
         let is_same_payment =
             body.is_none_or(|body| entry.classify_repeat(body) == Outcome::Duplicate);
         Self::from_use(
@@ -136,7 +139,11 @@ impl Answer {
             return;
         };
         let is_same_payment = submitted.is_none_or(|submitted| used.is_same_payment(submitted));
-        result.status = classify_use(is_cancel(used), is_same_payment);
+        let outcome = (result.receipt.as_ref()).map(|receipt| receipt.find_outcome(used));
+        result.status = match outcome {
+            Some(Ok(Outcome::LimitExceeded)) => TransferStatus::LimitExceeded,
+            _ => classify_use(is_cancel(used), is_same_payment),
+        };
         if submitted.is_some_and(|submitted| submitted.get_body() == used.get_body()) {
             result.transfer = None;
         }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use ahash::AHashMap;
+use delmora_types::api::TransferStatus;
 use delmora_types::api::TransferStatus::Overloaded;
 use delmora_types::{
     ChainState, Configuration, FinalizedBlock, Fingerprints, IndexEntry, Outcome, ReceiptPaths,
@@ -62,6 +63,9 @@ impl Match<'_> {
         }
         let mut answer =
             Answer::from_use(key, slot, is_cancel(self.transfer), self.is_same_payment);
+        if self.outcome == Outcome::LimitExceeded {
+            answer.result.status = TransferStatus::LimitExceeded;
+        }
         answer.result.transfer = (!self.is_same_body).then(|| self.transfer.to_transfer());
         Answer {
             paths: Some(paths),
@@ -168,7 +172,9 @@ impl EntrySet {
             };
             // `Early` and `Expired` decide nothing: a later slot can have another timestamp.
             let is_decided = |entry: &Arc<PendingTransfer>| match outcome {
-                Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded => is_same_body(entry) || is_covered(entry),
+                Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded => {
+                    is_same_body(entry) || is_covered(entry)
+                }
                 Outcome::Early | Outcome::Expired => false,
                 Outcome::Duplicate
                 | Outcome::Conflict

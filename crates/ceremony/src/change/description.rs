@@ -2,7 +2,7 @@
 
 use delmora_types::governance::Operation;
 use delmora_types::{Configuration, MemberId, ValidatorIndex};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 
 use super::Proposal;
 
@@ -92,6 +92,23 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
                 Vec::from_iter(limits.into_iter().flatten()).join(" and ")
             )
         }
+        Operation::SetSettlementAgent { public_key } => format!(
+            "Make the holder of key {public_key} the only settlement agent. It sets every member's net debit caps, and closes and settles cycles."
+        ),
+        Operation::SetCapEnforcement { is_enforced: true } => {
+            "Enforce net debit caps. Every payment over its debtor's cap, or in a currency without caps, is refused.".to_owned()
+        }
+        Operation::SetCapEnforcement { is_enforced: false } => {
+            "Stop enforcing net debit caps. Every member can pay any amount.".to_owned()
+        }
+        Operation::SetCycleSchedule { schedule: None } => {
+            "Close cycles only at the settlement agent's request.".to_owned()
+        }
+        Operation::SetCycleSchedule { schedule: Some(schedule) } => format!(
+            "Close a cycle every {:#}, counted from {:#} after midnight UTC of 1970-01-01.",
+            SignedDuration::from_millis(schedule.interval_ms as i64),
+            SignedDuration::from_millis(schedule.offset_ms as i64)
+        ),
         Operation::AddMember { id, public_key } => {
             format!("Add member {id} with key {public_key}.")
         }

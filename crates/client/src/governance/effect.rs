@@ -43,8 +43,12 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
         } => configuration
             .find_validator(*index)
             .is_none_or(|validator| validator.region == *region && validator.address == *address),
-        // Neither is part of a configuration.
-        Operation::CancelValidatorChange | Operation::SetIdLimits { .. } => true,
+        // None is part of a configuration.
+        Operation::CancelValidatorChange
+        | Operation::SetIdLimits { .. }
+        | Operation::SetSettlementAgent { .. }
+        | Operation::SetCapEnforcement { .. }
+        | Operation::SetCycleSchedule { .. } => true,
         Operation::SetMaxBlockBytes { max_block_bytes } => {
             parameters.max_block_bytes as u64 == *max_block_bytes
         }
@@ -116,13 +120,14 @@ pub(super) fn find_activations(
         .iter()
         .enumerate()
         .filter_map(|(index, operation)| {
-            // No configuration shows these two, so `is_reflected` would hold before their execution.
+            // No configuration shows these, so `is_reflected` would hold before their execution.
             let is_lasting = !matches!(
                 operation,
                 Operation::CancelValidatorChange | Operation::SetIdLimits { .. }
-            ) && !operations[index + 1..]
-                .iter()
-                .any(|later| is_overridden(operation, later));
+            ) && !operation.changes_settlement()
+                && !operations[index + 1..]
+                    .iter()
+                    .any(|later| is_overridden(operation, later));
             is_lasting.then_some(operation)
         });
     let (set_operations, other_operations): (Vec<_>, _) =

@@ -40,6 +40,9 @@ pub(super) fn is_dated_attempt(
 }
 
 fn classify_use(query: &Query, id_use: &ProvedUse, parameters: &Parameters) -> Verdict {
+    if id_use.is_refused {
+        return Verdict::LimitExceeded;
+    }
     let timestamp_ms = id_use.finality.receipt.header.timestamp_ms;
     query.classify_use(id_use.transfer.as_ref(), timestamp_ms, parameters)
 }

@@ -17,7 +17,11 @@ pub(super) fn iter_body_ids(batch: &Batch) -> impl Iterator<Item = BodyId> {
 /// Returns whether another copy of a body with `outcome` would change nothing.
 pub(super) fn is_decisive(outcome: Outcome) -> bool {
     match outcome {
-        Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded | Outcome::Duplicate | Outcome::Conflict => true,
+        Outcome::Applied
+        | Outcome::Marked
+        | Outcome::LimitExceeded
+        | Outcome::Duplicate
+        | Outcome::Conflict => true,
         Outcome::Early | Outcome::Expired | Outcome::OverQuota | Outcome::Unmigrated => false,
     }
 }

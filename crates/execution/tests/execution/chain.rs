@@ -48,14 +48,24 @@ pub fn build_import(body: &TransferBody, slot: Slot) -> ImportedId {
     }
 }
 
+pub fn build_parameters() -> Parameters {
+    Parameters {
+        window: 3,
+        deduplication_window_ms: Some(WINDOW_MS),
+        ..Parameters::new(1_800_000_000_000)
+    }
+}
+
 impl Chain {
     pub fn new(protocol_version: u32, permanent_id_quota: Option<u64>) -> Self {
         let parameters = Parameters {
-            window: 3,
-            deduplication_window_ms: Some(WINDOW_MS),
             permanent_id_quota,
-            ..Parameters::new(1_800_000_000_000)
+            ..build_parameters()
         };
+        Self::from_parameters(protocol_version, parameters)
+    }
+
+    pub fn from_parameters(protocol_version: u32, parameters: Parameters) -> Self {
         let network = deal_network(
             1,
             parameters,

@@ -38,6 +38,7 @@ impl ChainParameters {
         let defaults = Parameters::new(genesis_time_ms);
         let parameters = Parameters {
             permanent_id_quota: self.permanent_id_quota,
+            settlement: None,
             genesis_time_ms,
             slot_interval_ms: self.slot_interval_ms.unwrap_or(defaults.slot_interval_ms),
             max_block_bytes: self.max_block_bytes.unwrap_or(defaults.max_block_bytes),

@@ -187,7 +187,11 @@ impl GovernanceRecord {
     }
 
     /// Returns `record` with the signature of the settlement agent's `secret_key`.
-    pub fn sign_agent_record(network_id: &Hash, secret_key: &SecretKey, record: AgentRecord) -> Self {
+    pub fn sign_agent_record(
+        network_id: &Hash,
+        secret_key: &SecretKey,
+        record: AgentRecord,
+    ) -> Self {
         let signature = secret_key.sign(&record.build_message(network_id));
         Self::Settlement { record, signature }
     }

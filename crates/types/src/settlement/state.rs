@@ -79,7 +79,8 @@ impl SettlementState {
             Arc::make_mut(&mut self.base_hashes)[index] = base_hash;
             for (book, headrooms_minor) in self.stored.books.iter().zip(&mut self.headrooms_minor) {
                 let totals = book.cycle_totals.iter().map(|column| column[index]);
-                let net_debit_minor = sum_unsettled(&self.stored.cycles, totals).get_net_debit_minor();
+                let net_debit_minor =
+                    sum_unsettled(&self.stored.cycles, totals).get_net_debit_minor();
                 let cap_minor = i128::from(book.get_cap_minor(self.members[index]));
                 Arc::make_mut(headrooms_minor)[index] = cap_minor.wrapping_sub(net_debit_minor);
             }
@@ -145,7 +146,9 @@ impl SettlementState {
             member,
             are_caps_enforced: self.stored.terms.are_caps_enforced,
             cycles: self.stored.cycles.clone(),
-            currencies: books.map(|book| book.build_account(member, index)).collect(),
+            currencies: books
+                .map(|book| book.build_account(member, index))
+                .collect(),
         }
     }
 
@@ -261,7 +264,8 @@ impl SettlementState {
             if *outcome != Outcome::Applied {
                 continue;
             }
-            let book = (books.iter_mut()).find(|(currency, ..)| currency.matches_transfer(transfer));
+            let book =
+                (books.iter_mut()).find(|(currency, ..)| currency.matches_transfer(transfer));
             let (Some((_, shared, columns)), Some([debtor, creditor])) =
                 (book, find_parties(&self.members, transfer))
             else {
@@ -301,7 +305,8 @@ impl SettlementState {
         let (mut failure_count, mut member_indexes) = (0, Vec::new());
         let records = block.get_batches().iter().filter_map(Batch::get_record);
         for record in records.flat_map(GovernanceRecord::decode) {
-            let (GovernanceRecord::Settlement { record, signature }, stored) = (record, &mut self.stored)
+            let (GovernanceRecord::Settlement { record, signature }, stored) =
+                (record, &mut self.stored)
             else {
                 continue;
             };

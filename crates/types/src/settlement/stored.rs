@@ -105,7 +105,8 @@ impl StoredSettlement {
     ) -> Result<()> {
         let message = record.build_message(network_id);
         ensure!(
-            (self.terms.agent_public_key).is_some_and(|key| key.verify_signature(&message, signature)),
+            (self.terms.agent_public_key)
+                .is_some_and(|key| key.verify_signature(&message, signature)),
             "signature",
             "it is not from the settlement agent's key"
         );

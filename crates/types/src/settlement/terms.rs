@@ -40,7 +40,9 @@ impl CycleSchedule {
     /// Returns the first scheduled time after `time_ms`.
     pub fn compute_next_time_ms(&self, time_ms: u64) -> u64 {
         match time_ms.checked_sub(self.offset_ms) {
-            Some(elapsed_ms) => time_ms.saturating_add(self.interval_ms - elapsed_ms % self.interval_ms),
+            Some(elapsed_ms) => {
+                time_ms.saturating_add(self.interval_ms - elapsed_ms % self.interval_ms)
+            }
             None => self.offset_ms,
         }
     }
@@ -114,7 +116,11 @@ impl InitialSettlement {
         key.iter().try_for_each(PublicKey::validate_point)?;
         (self.terms.schedule.iter()).try_for_each(CycleSchedule::validate_ranges)?;
         let currency_count = self.caps.len() as u64;
-        check_range("currency count", currency_count, 0..=MAX_CURRENCY_COUNT as u64)?;
+        check_range(
+            "currency count",
+            currency_count,
+            0..=MAX_CURRENCY_COUNT as u64,
+        )?;
         for pair in self.caps.windows(2) {
             let (previous, currency) = (pair[0].currency, pair[1].currency);
             ensure!(

@@ -81,7 +81,9 @@ impl Pool {
         for ((transfer, id), outcome) in batch.iter().zip(iter_body_ids(batch)).zip(outcomes) {
             let byte_count = share_bytes + transfer.as_bytes().len();
             match outcome {
-                Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded => applied_bytes += byte_count,
+                Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded => {
+                    applied_bytes += byte_count
+                }
                 Outcome::Expired if !is_stale(transfer) => {}
                 // Anyone can copy a pending transfer into an earlier position.
                 _ if self.copies.get_outcome(&id).is_some_and(Outcome::uses_id) => {}

@@ -43,11 +43,7 @@ impl Governance {
     }
 
     /// Executes the records of `block`, which follows `parent`, and returns their operations that change no configuration.
-    pub(crate) fn execute_block(
-        &mut self,
-        parent: &ChainLink,
-        block: &Block,
-    ) -> Vec<Operation> {
+    pub(crate) fn execute_block(&mut self, parent: &ChainLink, block: &Block) -> Vec<Operation> {
         let slot = parent.slot.next();
         // A configuration is removed in its last slot, so this comes first.
         let version = self.get_configuration(slot).get_protocol_version();
