@@ -25,6 +25,7 @@ mod results;
 mod revocation;
 mod revocation_files;
 mod revocation_hierarchies;
+mod settlement;
 mod slow_lookups;
 mod statements;
 mod usage;

@@ -59,7 +59,9 @@ impl SettlementState {
     fn derive_state(stored: StoredSettlement, members: Column<MemberId>) -> Self {
         let zero_hashes = Arc::new(vec![Hash([0; 32]); members.len()]);
         let mut state = Self {
-            headrooms_minor: vec![Arc::new(vec![0; members.len()]); stored.books.len()],
+            headrooms_minor: (stored.books.iter())
+                .map(|_| Arc::new(vec![0; members.len()]))
+                .collect(),
             base_hashes: zero_hashes.clone(),
             account_hashes: zero_hashes,
             shared_hash: stored.hash_without_totals(),
