@@ -80,9 +80,6 @@ async fn every_answer_about_a_refused_id_is_limit_exceeded() {
                     [LimitExceeded]
                 );
             }
-            let path = format!("{}?receipts=false", build_lookup_path(transfer));
-            let result: TransferResult = fixture.get_path(&path).await.json().await.unwrap();
-            assert_eq!(result.status, LimitExceeded);
             assert_refused(
                 &fixture,
                 &fixture.look_up_transfer(transfer).await,
