@@ -13,13 +13,13 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
 | [KB24](kb24-no-fault-margin.md) | A change leaves no fault margin | Partly fixed | That of KB285 | The version switch is fixed. Waiting for joining validators violated liveness in three tests |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
-| [KB91](kb91-slow-links.md) | Clients fail on slow links | Partly fixed | In a halt with a hung validator, some lookups take their whole timeout | Growing timeouts and waits for slow validators are merged. Waiting after `f + 1` answers would delay every call in a halt |
+| [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
 | [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
 | [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
 | [KB272](kb272-kernel-receive-buffers.md) | Faulty peers fill kernel buffers | Partly fixed | A link carries 2 to 4 MiB in a round trip | Locked buffers cut 3,168 MiB to 396. Four further options were not built |
 | [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
 | [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
-| [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Partly fixed | One more lookup for each row under protocol version 1 | Paid files report at once. The other two waits have an argument, and no attempt |
+| [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counts as a voter | Open | None recorded | A fix passed 2,000 seeds, but makes another test miss its timeout, whose restoration waits for each eviction |
 

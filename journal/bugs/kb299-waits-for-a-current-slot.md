@@ -1,4 +1,4 @@
-# KB299: new waits for a current slot (partly fixed)
+# KB299: new waits for a current slot
 
 **Found by** a model tester, as regressions of KB236 and KB91. The answers are right.
 In a halt of protocol version 1, `transfer submit` of a paid row and `statement` took 60 s instead of 0.1 s. With one of two validators paused and the bank's clock 20 s ahead, a submission took 25 s instead of 7 s.
@@ -28,3 +28,15 @@ A validator's own clock would distinguish the second pair, but no proof covers i
 ## Protocol version 4
 
 The wait for a slot of version 1 is deleted with that version, and its expected failure with it. The lookup's wait for a clock's lead remains.
+
+## The fix of that wait, and of KB91's limit
+
+The argument above asked for a proof, but the proof protected nothing: a faulty validator could prove a current slot and still answer `unknown`. Only honest laggards were excluded, and those know that they lag.
+
+A lookup now waits for validators that timed out until one that has answered states that it is at the tip, and has answered again. Its status, in release 0.4.0 too, has all that this needs: `network_slot` is at most two slots ahead,
+and it either finalized a block in the last second or hears `f` others. The rest are then no quorum, so a halt ends the wait at once, which was the objection to waiting after `f + 1` answers.
+About a deadline that has passed, `f + 1` must state it, because a current validator has a proof to show.
+
+**Cost.** If every validator that answers is cut off from all but `f - 1` others, and another hangs, the lookup takes `read_timeout`. That is the case in which the slow one may know more.
+
+**Tests.** The two expected failures pass unchanged. The mock validators now report their health.

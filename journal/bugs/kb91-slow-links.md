@@ -24,7 +24,7 @@ Tests: `the_wait_for_a_current_slot_includes_a_slow_validator`, and in both lang
 If at most `f` validators have answered, both clients now wait for the others until one of the former proves a current slot and answers again.
 Tests, in both languages: `a_lookup_before_the_deadline_waits_for_the_only_current_validator` and `a_current_validator_ends_the_wait_for_a_hung_one`.
 
-**Limit.** After `f + 1` lagging answers the lookup is still `unknown`. Until the slow validator answers, that case equals a halt with a hung validator, which is the usual halt. Waiting there would delay each status and each submission of every bank by its whole timeout.
-Such a lookup claims no proof, and a repeated submission finds the receipt. `a_lookup_waits_for_a_slow_validator_after_f_plus_one_lagging_answers` is expected to fail.
+**A limit, [removed since](kb299-waits-for-a-current-slot.md#the-fix-of-that-wait-and-of-kb91s-limit).** After `f + 1` lagging answers the lookup is still `unknown`. Until the slow validator answers, that case equals a halt with a hung validator, which is the usual halt. Waiting there would delay each status and each submission of every bank by its whole timeout.
+Such a lookup claims no proof, and a repeated submission finds the receipt. `a_lookup_waits_for_a_slow_validator_after_f_plus_one_lagging_answers` was expected to fail.
 
 **Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator. In a halt with a hung listed validator, each lookup of a deadline that has passed since the halt began waits for its whole timeout, and so does that of any unknown transfer if at most `f` validators answer. There, a check of an expired payment also answers `pending` after that timeout instead of about 5 s, or after two if the halt begins during the check.

@@ -265,7 +265,7 @@ impl Client {
 
     /// Looks up transfers, in order, without submitting anything. Keys for which the first validator
     /// has no proof are also looked up at f others, and at all others once their deadline has passed.
-    /// With at most f answers, it waits up to `read_timeout` for more, unless one is provably current.
+    /// It waits up to `read_timeout` for slow validators, unless one that has answered states that it is current.
     /// A dated id whose range has ended gets the result of its renewal, if there is one.
     pub async fn look_up_transfers(
         &self,

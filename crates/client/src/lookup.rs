@@ -22,7 +22,7 @@ use crate::id_state::IdState;
 use crate::pool::Pool;
 use crate::result_verifier::ResultVerifier;
 use crate::results::decode_results;
-use crate::tip::wait_for_endpoint_tip;
+use crate::tip::wait_for_stated_tip;
 use crate::{Error, LookupKey};
 
 /// What the requests of one lookup share.
@@ -112,15 +112,14 @@ async fn ask_others(
             }
         }
     }
-    // No current validator is without an answer for a deadline that has passed. So if those that
-    // answered are, the only current one may be among those that timed out.
-    // The same holds before a deadline, if at most f answered and none of them proves a current slot.
+    // If those that answered lag, the only current validator may be among those that timed out. A current
+    // one has an answer for a deadline that has passed, so then `f + 1` must state that they are current.
     let settled_ms = get_unix_time_ms().saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
-    let has_only_lagging_answers = |lookups: &[IdState], missing_count: usize| {
+    let has_only_lagging_answers = |lookups: &[IdState], current_count: usize| {
         keys.iter().zip(lookups).any(|(key, lookup)| {
             let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
-            (missing_count > 0 || deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms))
-                && matches!(lookup, IdState::Unknown)
+            let has_passed = deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms);
+            current_count <= max_faults * usize::from(has_passed) && matches!(lookup, IdState::Unknown)
         })
     };
     let mut late_requests: FuturesUnordered<_> = (late_endpoints.into_iter())
@@ -128,23 +127,23 @@ async fn ask_others(
         .collect();
     // It may have caught up since its first answer.
     let ask_when_current = async |endpoint| {
-        wait_for_endpoint_tip(pool, endpoint, now_ms).await;
+        wait_for_stated_tip(pool, endpoint).await;
         ask_endpoint(endpoint).await
     };
     let mut repeated_requests: FuturesUnordered<_> = answering_endpoints
         .into_iter()
         .map(ask_when_current)
         .collect();
-    while !late_requests.is_empty() && has_only_lagging_answers(&lookups, missing_count) {
+    let mut current_count = 0;
+    while !late_requests.is_empty() && has_only_lagging_answers(&lookups, current_count) {
         let (endpoint, result) = tokio::select! {
             Some(response) = late_requests.next() => response,
             Some(response) = repeated_requests.next() => {
-                missing_count = 0;
+                current_count += usize::from(response.1.is_ok());
                 response
             }
         };
         if let Ok(answers) = result {
-            missing_count = missing_count.saturating_sub(1);
             context
                 .hung_endpoints
                 .lock()

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainProof, Slot};
+use delmora_types::api::Status;
+use delmora_types::{ChainProof, Configuration, Slot};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
@@ -15,7 +16,7 @@ use crate::attempts::{Attempts, MAX_DOUBLINGS_PER_STEP};
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
+use crate::failover::timing::{REQUEST_TIMEOUT, SLOT_TOLERANCE, get_read_timeout};
 use crate::pool::{Pool, Tip};
 use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
 
@@ -48,13 +49,29 @@ async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, Reques
     })
 }
 
-/// Returns once `endpoint` proves a slot that is stamped after `start_ms`. It has no timeout.
-pub(crate) async fn wait_for_endpoint_tip(pool: &Pool, endpoint: EndpointIndex, start_ms: u64) {
-    while !(request_tip(pool, endpoint).await).is_ok_and(|tip| tip.timestamp_ms > start_ms) {
-        sleep(Duration::from_millis(
-            pool.verifier.get_parameters().slot_interval_ms,
-        ))
-        .await;
+/// Returns whether `status` shows that no validator has finalized much more. One that reaches `f`
+/// others knows that also in a halt, since the rest are no quorum. No clock enters.
+fn is_at_tip(status: &Status, configuration: &Configuration) -> bool {
+    let max_stall_ms = configuration.get_parameters().slot_interval_ms * (SLOT_TOLERANCE + 2);
+    status.health.as_ref().is_some_and(|health| {
+        let silent_count = health.unresponsive.len();
+        health.network_slot.saturating_sub(SLOT_TOLERANCE) <= status.finalized_slot
+            && (health.stall_ms <= max_stall_ms || silent_count < configuration.get_quorum())
+    })
+}
+
+/// Returns once `endpoint` states that it is at the tip of the chain. It has no timeout.
+pub(crate) async fn wait_for_stated_tip(pool: &Pool, endpoint: EndpointIndex) {
+    loop {
+        let (status, configuration) = (
+            pool.connections[endpoint].get_status().await,
+            pool.verifier.get_configuration(),
+        );
+        if status.is_ok_and(|status| is_at_tip(&status, &configuration)) {
+            return;
+        }
+        let interval_ms = configuration.get_parameters().slot_interval_ms;
+        sleep(Duration::from_millis(interval_ms)).await;
     }
 }
 

@@ -66,7 +66,7 @@ pub(super) const MAX_BACKLOG_LATENCY: Duration = Duration::from_secs(4);
 pub(super) const IMPAIRMENT_SKEW: Duration = Duration::from_millis(100);
 
 /// The difference in finalized slots that is normal between healthy validators.
-pub(super) const SLOT_TOLERANCE: u64 = 2;
+pub(crate) const SLOT_TOLERANCE: u64 = 2;
 /// The slots that the chain must gain without a result before the validator counts as stalled.
 pub(super) const STALL_SLOT_COUNT: u64 = 3;
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BlockStreamItem, ConfigurationProofPage, LookupRequest, StatementRange, Status, SubmitResponse,
+    BlockStreamItem, ConfigurationProofPage, Health, LookupRequest, StatementRange, Status, SubmitResponse,
     ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainProof, MemberId, Slot};
+use delmora_types::{ChainProof, MemberId, Slot, ValidatorIndex};
 use futures_util::stream;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, StreamBody};
@@ -187,8 +187,16 @@ impl Validator {
             Some(block) if behavior != Behavior::FalseOutcomes => block.link.chain_hash,
             _ => self.chain.keys.genesis.get_network_id(),
         };
+        let is_cut_off = matches!(behavior, Behavior::CutOff(_));
+        let peers = (0..self.chain.keys.genesis.get_validator_count() as u16).map(ValidatorIndex);
+        let health = Health {
+            network_slot: finalized_slot,
+            stall_ms: if is_cut_off { 60_000 } else { 0 },
+            unresponsive: Vec::from_iter(peers.filter(|peer| is_cut_off && *peer != self.index)),
+            ..Health::default()
+        };
         let status = Status {
-            health: None,
+            health: Some(health),
             state: ValidatorState::Ready,
             validator: self.index,
             finalized_slot,

@@ -196,9 +196,8 @@ async fn a_lookup_before_the_deadline_waits_for_the_only_current_validator() {
     assert_late_answer_is_used(1).await;
 }
 
-/// A limit: `journal/bugs/kb91-slow-links.md`.
+/// KB91.
 #[tokio::test]
-#[should_panic = "the late answer is missed"]
 async fn a_lookup_waits_for_a_slow_validator_after_f_plus_one_lagging_answers() {
     assert_late_answer_is_used(2).await;
 }
@@ -216,9 +215,8 @@ async fn a_current_validator_ends_the_wait_for_a_hung_one() {
     assert_eq!(lookup, Ok(Ok(Lookup::Unknown)));
 }
 
-/// A limit: `journal/bugs/kb299-waits-for-a-current-slot.md`.
+/// KB299.
 #[tokio::test]
-#[should_panic = "the lookup waits for the clock's lead"]
 async fn a_lookup_with_a_clock_that_is_ahead_does_not_wait_for_a_hung_validator() {
     let network = MockNetwork::start_in_past(4, 50_000).await;
     network.set_behavior(1, Behavior::Silent);
