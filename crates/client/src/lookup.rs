@@ -119,7 +119,8 @@ async fn ask_others(
         keys.iter().zip(lookups).any(|(key, lookup)| {
             let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
             let has_passed = deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms);
-            current_count <= max_faults * usize::from(has_passed) && matches!(lookup, IdState::Unknown)
+            current_count <= max_faults * usize::from(has_passed)
+                && matches!(lookup, IdState::Unknown)
         })
     };
     let mut late_requests: FuturesUnordered<_> = (late_endpoints.into_iter())

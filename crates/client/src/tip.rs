@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::api::Status;
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainProof, Configuration, Slot};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BlockStreamItem, ConfigurationProofPage, Health, LookupRequest, StatementRange, Status, SubmitResponse,
-    ValidatorState,
+    BlockStreamItem, ConfigurationProofPage, Health, LookupRequest, StatementRange, Status,
+    SubmitResponse, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainProof, MemberId, Slot, ValidatorIndex};
