@@ -48,3 +48,11 @@ One pass over blocks would find a deleted object as slowly as a flipped bit, so 
   filled a gap before the adoption step. `validator_recovers_from_peers_and_adopts_its_cold_store` failed once under load; both cases reproduce without threads. No block was lost.
   Making peers wait for the adoption would fix only the second case, and would make repairs depend on the cold store. Eviction now verifies an existing object and keeps it, at the cost
   of one read and one access check for each new segment. An object with the local file's own table is still uploaded again, since it may be an upload that failed before its last fsync.
+
+## The scrub recreated an evicted segment
+
+`segment_that_is_copied_back_counts_as_local` failed in 3 of 240 runs, six at a time on four cores: a local file existed again after its eviction. A commit writes a segment's two tables one after the other. The scrub read them between the two writes
+of the segment's last commit, asked only afterwards whether the segment was complete, and so took the older table for damage. Its repair reads every block at the lowest priority. The eviction overtook it, and the repair then created a file with empty tables.
+No data was at risk, and the next eviction step removes such a file, but at the peak the needless repair reads 2.5 GB.
+
+With a trace, exactly the 3 failing runs of 480 began that repair, each for a segment that was incomplete before the read. The scrub now asks before it reads, and 480 of 480 runs pass. No test forces this interleaving.

@@ -198,6 +198,9 @@ impl Archive {
 
     pub(super) fn check_tables(&self, number: u64) -> Result<()> {
         let layout = &self.reader.layout;
+        // Each commit rewrites the tables of an incomplete segment one after the other. So this must
+        // precede the read, which the segment's last commit can overlap.
+        let is_complete = layout.get_last_slot(number) <= self.get_last_slot();
         let read_report = || -> Result<TableReport> {
             // A slot that is restored during the read need not be in the tables.
             let gaps = self.state.lock().catalog.gaps.clone();
@@ -218,8 +221,7 @@ impl Archive {
         if report.is_truncated {
             self.state.lock().suspect_segments.insert(number);
         }
-        // Each commit rewrites both tables of the newest segment.
-        if report.has_outdated_table && layout.get_last_slot(number) <= self.get_last_slot() {
+        if report.has_outdated_table && is_complete {
             self.rebuild_local_segment(number)?;
         }
         Ok(())
