@@ -195,7 +195,7 @@ impl<'a> FaultInjector<'a> {
                     .map(|effect| effect.get_sync_delay_ms())
                     .sum(),
             );
-            process.set_slowdown(effects.into_iter().map(Effect::get_slowdown).product())?;
+            process.set_cpu_share(effects.into_iter().map(Effect::get_cpu_share).product())?;
         }
         self.links
             .as_mut()

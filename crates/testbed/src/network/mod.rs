@@ -1,12 +1,12 @@
 //! Validators on this machine: one process for each, and optionally emulated links.
 
 pub(crate) mod affinity;
+mod cpu_quota;
 mod links;
 mod local;
 mod ports;
 mod process;
 mod sync_delay;
-mod throttle;
 
 pub(crate) use affinity::CoreAssignment;
 pub(crate) use links::Links;

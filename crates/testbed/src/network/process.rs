@@ -14,8 +14,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::affinity::pin_thread;
+use super::cpu_quota::CpuQuota;
 use super::sync_delay::SyncDelay;
-use super::throttle::Throttle;
 use crate::deployment::{get_config_file, get_validator_directory, read_data_directory};
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
@@ -64,7 +64,7 @@ pub(crate) struct ValidatorProcess {
     confinement: Confinement,
     child: Option<Child>,
     sync_delay: Option<SyncDelay>,
-    throttle: Option<Throttle>,
+    cpu_quota: Option<CpuQuota>,
 }
 
 /// Has the kernel kill the child when the spawning thread ends, which covers SIGKILL of the parent.
@@ -119,7 +119,7 @@ impl ValidatorProcess {
             confinement,
             child: None,
             sync_delay: None,
-            throttle: None,
+            cpu_quota: None,
         })
     }
 
@@ -171,15 +171,15 @@ impl ValidatorProcess {
         }
     }
 
-    /// Makes the running process `factor` times slower: 1 is its full speed, and infinity freezes it.
-    pub fn set_slowdown(&mut self, factor: f64) -> Result<()> {
-        self.throttle = None;
-        if factor.is_infinite() {
+    /// Gives the running process `share` of each of its cores: 1 is no limit, and 0 freezes it.
+    pub fn set_cpu_share(&mut self, share: f64) -> Result<()> {
+        self.cpu_quota = None;
+        if share == 0.0 {
             return self.send_signal(Signal::SIGSTOP);
         }
         self.send_signal(Signal::SIGCONT)?;
-        if let Some(pid) = self.get_pid().filter(|_| factor > 1.0) {
-            self.throttle = Some(Throttle::start_thread(pid, factor)?);
+        if let Some(pid) = self.get_pid().filter(|_| share < 1.0) {
+            self.cpu_quota = Some(CpuQuota::start_thread(pid, share)?);
         }
         Ok(())
     }
@@ -207,7 +207,7 @@ impl ValidatorProcess {
 
     /// Kills and reaps the process.
     fn kill_process(&mut self) {
-        self.throttle = None;
+        self.cpu_quota = None;
         self.resources.pid.store(0, Relaxed);
         if let Some(mut child) = self.child.take() {
             // Both fail only if the child is already reaped.
@@ -272,7 +272,7 @@ impl ProcessSet {
         for (_, process) in self.iter_selected(validators) {
             process.send_signal(signal)?;
             // A frozen process handles the signal only once it continues.
-            process.set_slowdown(1.0)?;
+            process.set_cpu_share(1.0)?;
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
         for (_, process) in self.iter_selected(validators) {

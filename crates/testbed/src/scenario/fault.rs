@@ -11,7 +11,6 @@ use super::selector::{Selector, parse_percent};
 const MAX_REPETITION_COUNT: u64 = 100_000;
 const MAX_TIME_MS: u128 = 24 * 3_600_000;
 const MAX_DELAY_MS: u64 = 60_000;
-const MAX_SLOWDOWN: f64 = 100.0;
 
 /// A length of time.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -63,8 +62,8 @@ pub enum Effect {
     Restart,
     /// SIGKILL and deletion of the data directory, and a start when the fault ends.
     Wipe,
-    /// The process is this many times slower.
-    Slowdown(f64),
+    /// The process gets this percentage of each of its cores, of which it has two by default.
+    CpuPercent(f64),
     /// Each `fsync` and `fdatasync` of the process takes this much longer.
     SyncDelayMs(u64),
     /// Their links carry nothing in either direction.
@@ -89,18 +88,18 @@ impl Effect {
 
     /// Returns whether the fault acts on a process instead of on links.
     pub fn is_process_fault(self) -> bool {
-        self.is_process_outage() || matches!(self, Self::Slowdown(_) | Self::SyncDelayMs(_))
+        self.is_process_outage() || matches!(self, Self::CpuPercent(_) | Self::SyncDelayMs(_))
     }
 
     fn is_process_outage(self) -> bool {
         self.is_process_exit() || self == Self::Freeze
     }
 
-    /// Returns how many times slower a running process is during the fault.
-    pub fn get_slowdown(self) -> f64 {
+    /// Returns the share of each of its cores that a running process gets during the fault.
+    pub fn get_cpu_share(self) -> f64 {
         match self {
-            Self::Freeze => f64::INFINITY,
-            Self::Slowdown(factor) => factor,
+            Self::Freeze => 0.0,
+            Self::CpuPercent(percent) => percent / 100.0,
             _ => 1.0,
         }
     }
@@ -124,9 +123,9 @@ impl Effect {
 
     fn validate_limits(self) -> Result<()> {
         match self {
-            Self::Slowdown(factor) => ensure!(
-                (1.0..=MAX_SLOWDOWN).contains(&factor),
-                "slowdown is {factor}, expected 1 to {MAX_SLOWDOWN}"
+            Self::CpuPercent(percent) => ensure!(
+                (1.0..=100.0).contains(&percent),
+                "cpu_percent is {percent}, expected 1 to 100"
             ),
             Self::DelayMs(delay_ms) => ensure!(
                 delay_ms <= MAX_DELAY_MS,
@@ -157,7 +156,7 @@ impl fmt::Display for Effect {
             Self::Kill => write!(formatter, "kill"),
             Self::Restart => write!(formatter, "restart"),
             Self::Wipe => write!(formatter, "wipe"),
-            Self::Slowdown(factor) => write!(formatter, "{factor}x slowdown"),
+            Self::CpuPercent(percent) => write!(formatter, "{percent}% CPU limit"),
             Self::SyncDelayMs(delay_ms) => write!(formatter, "{delay_ms} ms sync delay"),
             Self::Cut => write!(formatter, "cut"),
             Self::CutInbound => write!(formatter, "inbound cut"),
@@ -347,7 +346,7 @@ mod tests {
                 "requires a shorter duration",
             ),
             ("effect = 'kill'\npeers = {}", "peers does not apply"),
-            ("effect.slowdown = 0.5", "slowdown is 0.5"),
+            ("effect.cpu_percent = 0.5", "cpu_percent is 0.5"),
             ("effect.loss_percent = 100", "loss_percent is 100"),
         ] {
             let message = schedule_from_toml(text).unwrap_err().to_string();
