@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use delmora_mempool::Run;
 use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer,
-    TransferKey,
+    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -151,15 +151,15 @@ pub trait HealthReporter: Send + Sync + 'static {
 
 /// The path of transfers and records into blocks. No method blocks.
 pub trait Submitter: Send + Sync + 'static {
-    /// Takes transfers that are valid under `configuration`, and keeps each until it appears in a
-    /// finalized block, expires or loses its key. It then calls [`crate::Api::release_quota`].
+    /// Takes runs that are valid under `configuration`, and keeps each transfer until it appears in a
+    /// finalized block, expires or loses its key. Dropping a run releases its quota.
     /// Signals `persisted` once they are on disk, and drops it if the write fails.
     ///
     /// A block whose [`crate::Api::publish_block`] has begun must not count as such an appearance.
     /// This call never refuses: the admission quotas bound the bytes outstanding.
     fn submit_transfers(
         &self,
-        transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         configuration: &Configuration,
         persisted: oneshot::Sender<()>,
     );

@@ -13,15 +13,11 @@ use crate::backend::{BackendError, ChainReader};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
+use crate::limits::{ARCHIVED_BLOCK_BYTES, Limits};
+use crate::transfers::block_receipts::BlockReceipts;
 use crate::transfers::path_cache::PathCache;
 use crate::transfers::path_search::PathSearches;
 
-/// About 2.5 s of the reference load, which covers the retries of a client failover.
-const RECENT_BLOCK_BYTES: usize = 8 << 20;
-/// Serves runs of lookups in one old block with one read.
-const ARCHIVED_BLOCK_BYTES: usize = 2 << 20;
-/// The most that the cached blocks take.
-pub const CACHED_BLOCK_BYTES: usize = RECENT_BLOCK_BYTES + ARCHIVED_BLOCK_BYTES;
 /// Charged per block for its certificate and bookkeeping, so empty blocks are bounded too.
 const BLOCK_OVERHEAD_BYTES: usize = 32 << 10;
 const RECENT_SUMMARY_COUNT: usize = 256;
@@ -33,6 +29,14 @@ pub(crate) struct RecentBlock {
     pub encodings: [OnceLock<Option<Bytes>>; 2],
     /// The applied transfers by member.
     pub body_locations: OnceLock<Vec<BodyLocation>>,
+    receipts: OnceLock<BlockReceipts>,
+}
+
+impl RecentBlock {
+    /// The first call indexes the block, so it belongs on a blocking thread.
+    pub fn get_receipts(&self) -> &BlockReceipts {
+        (self.receipts).get_or_init(|| BlockReceipts::new(self.block.clone()))
+    }
 }
 
 /// A FIFO cache bounded in bytes. It always keeps its newest entry.
@@ -80,13 +84,13 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(reader: Arc<dyn ChainReader>, finalized_slot: Slot) -> Self {
+    pub fn new(reader: Arc<dyn ChainReader>, finalized_slot: Slot, limits: &Limits) -> Self {
         Self {
             path_searches: PathSearches::default(),
             path_cache: PathCache::default(),
             reader,
             finalized_slot: watch::Sender::new(finalized_slot),
-            recent_blocks: BlockCache::new(RECENT_BLOCK_BYTES),
+            recent_blocks: BlockCache::new(limits.max_recent_block_bytes),
             archived_blocks: BlockCache::new(ARCHIVED_BLOCK_BYTES),
             recent_summaries: Mutex::default(),
         }
@@ -103,6 +107,7 @@ impl Chain {
             block: block.clone(),
             encodings: Default::default(),
             body_locations: OnceLock::new(),
+            receipts: OnceLock::new(),
         });
         self.recent_blocks.lock().insert_entry(&block, recent);
         // The summary and the slot change under one lock, so the status never precedes the block.

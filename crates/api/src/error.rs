@@ -80,6 +80,11 @@ impl ApiError {
         }
     }
 
+    pub fn window_full() -> Self {
+        let detail = "the member's window of undecided bytes is full; retry later";
+        Self::new(StatusCode::TOO_MANY_REQUESTS, detail).with_field("window")
+    }
+
     pub fn service_unavailable(detail: impl Into<String>) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
     }

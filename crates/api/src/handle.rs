@@ -1,13 +1,13 @@
 //! The runtime's handle to the API.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use delmora_mempool::Run;
 use delmora_types::api::{BlockSummary, Impairment};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, MemberId, Transfer, Verifier};
+use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, Verifier};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
@@ -16,7 +16,7 @@ use crate::follower_queue::FollowerQueue;
 use crate::metrics::Metrics;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
-use crate::transfers::pending::PendingTable;
+use crate::transfers::pending::{PendingMetrics, PendingRuns};
 use crate::usage::{UsageMetrics, UsageTracker};
 use crate::{Backend, Limits};
 
@@ -43,12 +43,21 @@ impl Api {
         } = backend.into();
         let metrics = Metrics::new();
         let tip = reader.get_chain_state();
-        let pending = Arc::new(PendingTable::new(&limits, &tip, &metrics));
-        let create_admitter =
-            |submitter| Admitter::new(pending.clone(), verifier, reader.clone(), submitter);
+        let pending = Arc::new(PendingRuns::new(&limits, &tip, &metrics));
+        let chain = Arc::new(Chain::new(reader.clone(), tip.get_link().slot, &limits));
+        let create_admitter = |submitter| {
+            let (pending, chain, reader) = (pending.clone(), chain.clone(), reader.clone());
+            Admitter::new(
+                pending,
+                chain,
+                verifier,
+                reader,
+                submitter,
+                limits.thread_count,
+            )
+        };
         let shutdown = CancellationToken::new();
         let state = State {
-            chain: Chain::new(reader.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
             usage: Arc::new(UsageTracker::new(reader.clone())),
             proof_cache: Default::default(),
@@ -57,6 +66,7 @@ impl Api {
             record_throttle: Default::default(),
             admitter: submitter.map(create_admitter),
             pending,
+            chain,
             stream_cancellation: shutdown.child_token(),
             shutdown,
             impairment: Default::default(),
@@ -78,19 +88,16 @@ impl Api {
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.state.metrics.register_metrics(registry);
         registry.register_collector(Box::new(UsageMetrics(Arc::downgrade(&self.state.usage))));
+        registry.register_collector(Box::new(PendingMetrics(Arc::downgrade(
+            &self.state.pending,
+        ))));
     }
 
-    /// Records the undecided transfers of the WAL as pending and charges them, without submitting them.
-    pub fn restore_pending(&self, transfers: &[Transfer]) {
+    /// Records the undecided runs of the WAL as pending and charges them, without submitting them.
+    pub fn restore_pending(&self, runs: &[Run]) {
         if let Some(admitter) = &self.state.admitter {
-            admitter.restore_transfers(transfers);
+            admitter.restore_runs(runs);
         }
-    }
-
-    /// Releases the [`Transfer::get_pending_size`] of submitted or restored transfers that the
-    /// backend no longer holds, by debtor. It does not block.
-    pub fn release_quota(&self, byte_counts: BTreeMap<MemberId, usize>) {
-        self.state.pending.release_quota(byte_counts);
     }
 
     /// Opens the transfer and block endpoints. Call it when the rejoin (R6.1) is done.
@@ -144,17 +151,22 @@ impl Api {
     /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
         if block.link.slot != self.state.chain.get_finalized_slot().next() {
-            self.state.pending.require_lookups();
+            self.state.pending.table.require_lookups();
         }
         let tip = self.state.reader.get_chain_state();
         if tip.get_absence_rules().is_none() {
             self.state.skipped_repeats.record_block(&block);
         }
         self.state.usage.record_block(&block);
-        self.state.pending.resolve_block(&block, &tip, |max_wait| {
-            let summary = self.summarize_block(&block, max_wait);
-            self.state.chain.append_block(block.clone(), summary);
+        let clock_ms = (self.state.admitter.as_ref()).map_or_else(get_unix_time_ms, |admitter| {
+            admitter.submitter.get_clock_ms()
         });
+        self.state
+            .pending
+            .resolve_block(&block, &tip, clock_ms, |max_wait| {
+                let summary = self.summarize_block(&block, max_wait);
+                self.state.chain.append_block(block.clone(), summary);
+            });
         self.state.followers.release_slot(block.link.slot);
     }
 }

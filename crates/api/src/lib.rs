@@ -32,10 +32,8 @@ mod transfers;
 mod usage;
 
 pub use backend::{Attester, Backend, BackendError, ChainReader, HealthReporter, Submitter};
-pub use chain::CACHED_BLOCK_BYTES;
 pub use config::{BindError, Config, TlsConfig};
 pub use handle::Api;
 pub use limits::Limits;
 pub use listener::server::Server;
-pub use transfers::quota::Quota;
 pub use transfers::skipped_repeats::SKIPPED_REPEAT_BYTES;

@@ -1,9 +1,20 @@
 //! Limits on the size and concurrency of requests.
 
+use delmora_mempool::PendingLimits;
+use delmora_types::Parameters;
 use delmora_types::api::{MAX_REQUEST_BYTES, MAX_TIMEOUT_MS, MAX_TRANSFERS_PER_REQUEST};
 
 /// What the HTTP library buffers of one response, and the largest HTTP/1.1 request head.
 pub(crate) const HTTP_BUFFER_BYTES: usize = 32 << 10;
+
+/// Serves runs of lookups in one old block with one read.
+pub(crate) const ARCHIVED_BLOCK_BYTES: usize = 2 << 20;
+/// At the default block size, this holds about 2.5 s of the reference load, which covers the retries
+/// of a client failover.
+const RECENT_BLOCK_COUNT: usize = 4;
+const MIN_MEMORY_BYTES: usize = 256 << 20;
+/// A request with its results takes about ten times its wire size, and results exist for one slot.
+const MEMORY_BLOCK_COUNT: usize = 16;
 
 /// Bounds on what clients can make a validator hold. `docs/api.md` lists the defaults.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,7 +28,7 @@ pub struct Limits {
     pub max_memory_bytes: usize,
     /// The largest accepted `timeout_ms`.
     pub max_timeout_ms: u64,
-    /// The memory of one member's pending transfers: the sum of their `Transfer::get_pending_size`.
+    /// The memory of one member's pending transfers: the sum of their `Run::get_pending_size`.
     pub max_member_pending_bytes: usize,
     /// The memory of all pending transfers. A quarter is reserved in equal shares for the members.
     pub max_pending_bytes: usize,
@@ -26,19 +37,39 @@ pub struct Limits {
     pub max_connections: usize,
     /// Storage reads and large computations that one connection may have waiting, per work class.
     pub max_queued_jobs_per_connection: usize,
+    /// The blocks that stay in memory for resends, polls and followers.
+    pub max_recent_block_bytes: usize,
+    /// The threads that admit transfers at a time. The other classes of work scale with it.
+    pub thread_count: usize,
+}
+
+impl Limits {
+    /// Returns the limits with which one validator can fill blocks of `max_block_bytes`, on one thread.
+    pub fn for_block_size(max_block_bytes: usize) -> Self {
+        let max_block_bytes = max_block_bytes.max(Parameters::new(0).max_block_bytes);
+        let pending = PendingLimits::for_block_size(max_block_bytes);
+        Self {
+            max_transfers_per_request: MAX_TRANSFERS_PER_REQUEST,
+            max_request_bytes: MAX_REQUEST_BYTES,
+            max_memory_bytes: MIN_MEMORY_BYTES.max(MEMORY_BLOCK_COUNT * max_block_bytes),
+            max_timeout_ms: MAX_TIMEOUT_MS,
+            max_member_pending_bytes: pending.max_member_bytes,
+            max_pending_bytes: pending.max_total_bytes,
+            max_connections: 2560,
+            max_queued_jobs_per_connection: 1024,
+            max_recent_block_bytes: RECENT_BLOCK_COUNT * max_block_bytes,
+            thread_count: 1,
+        }
+    }
+
+    /// Returns the memory of the cached blocks. The trees and tables of a recent one can double its size.
+    pub fn get_cached_block_bytes(&self) -> usize {
+        2 * self.max_recent_block_bytes + ARCHIVED_BLOCK_BYTES
+    }
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            max_transfers_per_request: MAX_TRANSFERS_PER_REQUEST,
-            max_request_bytes: MAX_REQUEST_BYTES,
-            max_memory_bytes: 256 << 20,
-            max_timeout_ms: MAX_TIMEOUT_MS,
-            max_member_pending_bytes: 20_000_000,
-            max_pending_bytes: 40_000_000,
-            max_connections: 2560,
-            max_queued_jobs_per_connection: 1024,
-        }
+        Self::for_block_size(0)
     }
 }

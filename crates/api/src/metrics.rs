@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::Instant;
 
-use delmora_types::api::TransferResult;
+use delmora_types::api::{TransferResult, TransferStatus};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -45,7 +45,6 @@ const LATENCY_BUCKETS_SECONDS: [f64; 14] = [
 type Label<Value = &'static str> = [(&'static str, Value); 1];
 
 pub(crate) struct Metrics {
-    pub pending_bytes: Gauge,
     pub finality_seconds: Histogram,
     pub connections: Gauge,
     pub refused_connections: Counter,
@@ -73,7 +72,6 @@ impl Metrics {
             tls_reload_failing: Gauge::default(),
             closed_connections,
             closure_log: Mutex::new(KeyedLogThrottle::new(LogThrottle::default())),
-            pending_bytes: Gauge::default(),
             finality_seconds: Histogram::new(LATENCY_BUCKETS_SECONDS),
             connections: Gauge::default(),
             refused_connections: Counter::default(),
@@ -94,11 +92,6 @@ impl Metrics {
             "finality_seconds",
             "Time from a transfer's first admission until a block decides it or its deadline passes",
             self.finality_seconds.clone(),
-        );
-        registry.register(
-            "pending_bytes",
-            "The memory of pending transfers, as their quota charges it",
-            self.pending_bytes.clone(),
         );
         registry.register("connections", "Open connections", self.connections.clone());
         registry.register(
@@ -146,6 +139,11 @@ impl Metrics {
         {
             tracing::warn!(%client, reason, %cause, total_count, "closed an API connection");
         }
+    }
+
+    /// Counts the transfers of a submission that was refused as a whole for its window.
+    pub fn count_refusals(&self, transfer_count: usize) {
+        self.result_counters[TransferStatus::Overloaded as usize].inc_by(transfer_count as u64);
     }
 
     /// Counts the results of one submission.

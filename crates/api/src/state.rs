@@ -17,7 +17,7 @@ use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
 use crate::record_throttle::RecordThrottle;
 use crate::transfers::admission::Admitter;
-use crate::transfers::pending::PendingTable;
+use crate::transfers::pending::PendingRuns;
 use crate::transfers::skipped_repeats::SkippedRepeats;
 use crate::usage::UsageTracker;
 use crate::{Attester, ChainReader, HealthReporter, Limits};
@@ -28,11 +28,11 @@ pub(crate) struct State {
     pub health: Arc<dyn HealthReporter>,
     pub attester: Option<Arc<dyn Attester>>,
     pub limits: Limits,
-    pub chain: Chain,
+    pub chain: Arc<Chain>,
     pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
     pub skipped_repeats: SkippedRepeats,
-    pub pending: Arc<PendingTable>,
+    pub pending: Arc<PendingRuns>,
     /// `None` without a [`crate::Submitter`].
     pub admitter: Option<Arc<Admitter>>,
     pub record_throttle: RecordThrottle,

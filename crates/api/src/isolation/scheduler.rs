@@ -13,8 +13,10 @@ pub(super) const ATTESTATIONS_PER_CLIENT: usize = 4;
 /// Kinds of work. Each has its own permits, so none waits for another.
 #[derive(Clone, Copy, EnumCount, VariantArray)]
 pub(crate) enum WorkClass {
-    /// Parsing and receipts of one submission, and its search for a bad signature.
+    /// Parsing of one submission, and its search for a bad signature.
     Submit,
+    /// The receipts and the response of an admitted submission, which wait for no new one.
+    Completion,
     /// Encodings of blocks and results for read requests.
     Query,
     /// Receipts of lookups: one short job per block, which must not each wait for an encoding.
@@ -44,9 +46,12 @@ impl WorkClass {
     fn get_permit_counts(self) -> [usize; 3] {
         match self {
             Self::Query | Self::Receipt | Self::Tip => [1, 2, 1],
-            Self::Submit | Self::Index | Self::History | Self::Archive | Self::ColdStore => {
-                [1, 2, 2]
-            }
+            Self::Submit
+            | Self::Completion
+            | Self::Index
+            | Self::History
+            | Self::Archive
+            | Self::ColdStore => [1, 2, 2],
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
             Self::Attestation | Self::HistoryAttestation => {
                 [ATTESTATIONS_PER_CLIENT, ATTESTATIONS_PER_CLIENT, 16]

@@ -1,8 +1,10 @@
 //! The flow control headers of submissions and probes.
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
-use delmora_types::api::{FlowState, RESPOND_ON_IMPAIRMENT_HEADER};
+use delmora_types::MemberId;
+use delmora_types::api::{FlowState, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER};
 
+use crate::access::{MemberScope, Roles};
 use crate::state::State;
 
 /// Returns whether a submission with `headers` ends while the validator is impaired.
@@ -11,10 +13,29 @@ pub(super) fn ends_on_impairment(headers: &HeaderMap) -> bool {
     headers.get(name).is_some_and(|value| value == expected)
 }
 
-pub(super) fn insert_flow_headers(state: &State, headers: &mut HeaderMap) {
+/// Returns the member whose window a request with `headers` asks for, if `roles` may know it.
+pub(super) fn find_flow_member(roles: Roles, headers: &HeaderMap) -> Option<MemberId> {
+    let named = (headers.get(MEMBER_HEADER)).and_then(|value| value.to_str().ok()?.parse().ok());
+    match (named.map(MemberId), roles.member?) {
+        (Some(member), _) => roles.can_act_for(member).then_some(member),
+        (None, MemberScope::One(member)) => Some(member),
+        (None, MemberScope::All) => None,
+    }
+}
+
+pub(super) fn insert_flow_headers(
+    state: &State,
+    member: Option<MemberId>,
+    headers: &mut HeaderMap,
+) {
+    let window = member.map(|member| state.pending.table.get_window(member));
     let flow_state = FlowState {
+        window_bytes: window.map(|window| window.window_bytes),
+        progress: window.map(|window| Progress {
+            finalized_slot: state.chain.get_finalized_slot(),
+            decided_slot: window.decided_slot,
+        }),
         impairment: *state.impairment.borrow(),
-        ..FlowState::default()
     };
     for (name, value) in flow_state.iter_headers() {
         let mut value = HeaderValue::try_from(value).expect("the value is printable ASCII");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State as Shared;
+use axum::extract::{Request, State as Shared};
 use axum::response::{IntoResponse, Response};
 use delmora_types::Genesis;
 use delmora_types::api::Status;
@@ -11,9 +11,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::Query;
-use super::flow_headers::insert_flow_headers;
+use super::flow_headers::{find_flow_member, insert_flow_headers};
 use super::response_body::build_response;
 use crate::error::ApiError;
+use crate::isolation::connection::Caller;
 use crate::state::State;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -35,7 +36,10 @@ pub(super) struct StatusParameters {
 pub(super) async fn get_status(
     Shared(state): Shared<Arc<State>>,
     Query(parameters): Query<StatusParameters>,
+    request: Request,
 ) -> Response {
+    let member = (request.extensions().get::<Caller>())
+        .and_then(|caller| find_flow_member(caller.connection.roles, request.headers()));
     let mut status = state.get_status();
     if parameters.peers == Some(false) {
         status.peers.clear();
@@ -44,7 +48,7 @@ pub(super) async fn get_status(
         health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);
     }
     let mut response = Json(status).into_response();
-    insert_flow_headers(&state, response.headers_mut());
+    insert_flow_headers(&state, member, response.headers_mut());
     response
 }
 

@@ -1,12 +1,14 @@
 //! Reading and decoding request bodies within their limits.
 
-use std::fmt;
 use std::time::Duration;
+use std::{fmt, mem};
 
 use axum::body::Body;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use delmora_types::api::{MalformedTransfer, SubmitRequest};
+use delmora_mempool::Run;
+use delmora_types::Transfer;
+use delmora_types::api::MalformedTransfer;
 use http_body_util::BodyExt;
 use serde::de::{self, DeserializeOwned, SeqAccess, Unexpected};
 use serde::{Deserialize, Deserializer};
@@ -17,7 +19,9 @@ use super::extract::{Context, convert_decode_error};
 use crate::error::{ApiError, MAX_REASON_BYTES, truncate_message};
 use crate::format::Format;
 use crate::isolation::memory::Priority;
+use crate::state::State;
 use crate::transfers::candidate::Candidate;
+use crate::transfers::decoding::CandidateDecoder;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a refused body is discarded. An HTTP/1.1 client that is still sending would otherwise
@@ -59,34 +63,49 @@ async fn discard_body(mut body: Body) {
     let _ = timeout(DISCARD_TIMEOUT, discarding).await;
 }
 
-/// Splits a submission into its elements. A malformed element does not affect the others.
+/// Splits a submission into its candidates. A malformed element does not affect the others.
 pub(super) fn decode_submission(
-    mut body: Bytes,
+    state: &State,
+    mut body: &[u8],
     format: Format,
-    max_transfers: usize,
 ) -> Result<Vec<Candidate>, ApiError> {
+    let max_transfers = state.limits.max_transfers_per_request;
     let too_many = || ApiError::too_large("transfers", max_transfers, "transfers");
     if format == Format::Json {
-        let elements = split_json_submission(&body)?;
+        let elements = split_json_submission(body)?;
         if elements.count > max_transfers.min(MAX_JSON_ELEMENTS) {
             return Err(too_many());
         }
-        return Ok(elements
-            .values
-            .into_iter()
-            .map(decode_json_transfer)
-            .collect());
+        return Ok(decode_json_elements(elements));
     }
-    let mut candidates = Vec::new();
+    let (mut decoder, mut transfer_count) = (CandidateDecoder::new(&state.pending.table), 0);
     while !body.is_empty() {
-        SubmitRequest::decode_next(&mut body, &mut candidates).map_err(|error| {
+        transfer_count += decoder.decode_next(&mut body).map_err(|error| {
             ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("transfers")
         })?;
-        if candidates.len() > max_transfers {
+        if transfer_count > max_transfers {
             return Err(too_many());
         }
     }
-    Ok(candidates)
+    Ok(decoder.candidates)
+}
+
+fn decode_json_elements(elements: JsonElements<'_>) -> Vec<Candidate> {
+    let (mut candidates, mut transfers) = (Vec::new(), Vec::new());
+    let take_runs = |transfers: &mut Vec<Transfer>| {
+        (Run::from_transfers(&mem::take(transfers)).into_iter()).map(Candidate::Run)
+    };
+    for element in elements.values {
+        match decode_json_transfer(element) {
+            Ok(transfer) => transfers.push(transfer),
+            Err(malformed) => {
+                candidates.extend(take_runs(&mut transfers));
+                candidates.push(Candidate::Malformed(malformed.into()));
+            }
+        }
+    }
+    candidates.extend(take_runs(&mut transfers));
+    candidates
 }
 
 /// Elements past this count are not stored, since `[0,0,...]` takes eight times its size to index.
@@ -153,7 +172,7 @@ pub(super) fn decode_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, A
     Ok(value)
 }
 
-fn decode_json_transfer(element: &RawValue) -> Candidate {
+fn decode_json_transfer(element: &RawValue) -> Result<Transfer, MalformedTransfer> {
     #[derive(Default, Deserialize)]
     struct RawKey<'a> {
         #[serde(borrow)]

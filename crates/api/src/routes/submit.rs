@@ -3,19 +3,21 @@
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
+use delmora_types::MemberId;
 use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse};
 use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::extract::{Context, Query};
-use super::flow_headers::{ends_on_impairment, insert_flow_headers};
+use super::flow_headers::{ends_on_impairment, find_flow_member, insert_flow_headers};
 use super::openapi::BinaryBody;
 use super::request_body::{decode_submission, read_body};
 use super::response_body::encode_results;
 use crate::error::{ApiError, RETRY_AFTER_SECONDS};
 use crate::format::{Format, ResultFormat};
 use crate::isolation::scheduler::WorkClass;
+use crate::transfers::candidate::{Candidate, count_transfers};
 use crate::transfers::submission::{Submission, SubmissionResults};
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
@@ -46,16 +48,19 @@ pub(super) async fn submit_transfers(
     Query(parameters): Query<SubmitParameters>,
     request: Request,
 ) -> Response {
-    let result = handle_submission(&context, parameters, request).await;
+    let mut member = find_flow_member(context.caller.connection.roles, request.headers());
+    let result = handle_submission(&context, parameters, request, &mut member).await;
     let mut response = result.into_response();
-    insert_flow_headers(&context.state, response.headers_mut());
+    insert_flow_headers(&context.state, member, response.headers_mut());
     response
 }
 
+/// Sets `member` to the first debtor, unless it has a value.
 async fn handle_submission(
     context: &Context,
     parameters: SubmitParameters,
     request: Request,
+    member: &mut Option<MemberId>,
 ) -> Result<Response, ApiError> {
     let ends_on_impairment = ends_on_impairment(request.headers());
     let (state, caller) = (&context.state, &context.caller);
@@ -69,16 +74,20 @@ async fn handle_submission(
     let admitter = state.get_admitter()?;
 
     let received_at = Instant::now();
-    let is_small = body.len() <= MAX_INLINE_BODY_BYTES;
-    let max_transfers = state.limits.max_transfers_per_request;
-    let decode = move || decode_submission(body, format, max_transfers);
-    let candidates = if is_small {
-        decode()?
+    let candidates = if body.len() <= MAX_INLINE_BODY_BYTES {
+        decode_submission(state, &{ body }, format)?
     } else {
+        let state = state.clone();
+        let decode = move || decode_submission(&state, &body, format);
         caller.run_job(WorkClass::Submit, decode).await??
     };
-    for transfer in candidates.iter().flatten() {
-        (caller.connection.roles).check_submit_access(transfer.as_ref().get_debtor_member())?;
+    for debtor in candidates.iter().flat_map(Candidate::iter_members) {
+        caller.connection.roles.check_submit_access(debtor)?;
+        member.get_or_insert(debtor);
+    }
+    if let [Candidate::Refused(_)] = candidates[..] {
+        state.metrics.count_refusals(count_transfers(&candidates));
+        return Err(ApiError::window_full());
     }
     let submission = Submission {
         state,
@@ -96,7 +105,8 @@ async fn handle_submission(
         is_backlogged,
     } = submission.submit_transfers(&candidates).await?;
     state.metrics.count_results(&results);
-    let mut response = encode_results(context, result_format, WorkClass::Submit, results).await?;
+    let mut response =
+        encode_results(context, result_format, WorkClass::Completion, results).await?;
     if is_backlogged {
         (response.headers_mut()).insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
     }

@@ -1,32 +1,34 @@
-//! Admission of submitted transfers: deadline, quota, signature, index lookup, then the backend.
+//! Admission of submitted runs: screening, signatures, the table, the index, then the backend.
 //!
-//! It runs on blocking threads, where no step awaits. So a cancelled request cannot leave an entry
+//! It runs on blocking threads, where no step awaits. So a cancelled request cannot leave a run
 //! in the table that the backend never got.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use delmora_mempool::{Overload, Run, Selection};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainState, Transfer, TransferRef, Verifier, find_invalid};
+use delmora_types::{ChainState, TransferRef, Verifier, find_invalid};
 use futures_util::{FutureExt, TryFutureExt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::candidate::{Admission, Admissions, Candidate};
-use super::pending::{Decision, PendingTable};
-use super::pending_transfer::{PendingTransfer, TransferIdentity};
-use super::quota::Overload;
-use super::validity::check_candidate;
+use super::pending::{PendingRuns, report_resolutions};
+use super::screening::{ScreenedCandidate, Screener};
+use super::waiter::{PendingRun, Waiter};
 use crate::backend::{BackendError, ChainReader, Submitter};
+use crate::chain::Chain;
 use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::batcher::{Batcher, Ticket};
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 
-/// The unit in which requests take turns. Smaller ones of any connections are admitted together,
-/// which shares a batch verification, a round of index reads and a WAL record.
-const TRANSFERS_PER_JOB: usize = 512;
+/// The unit in which requests take turns, in signatures. Smaller ones of any connections are admitted
+/// together, which shares a batch verification, a round of index reads and a WAL record.
+const JOB_WEIGHT: usize = 512;
+/// The transfers of a bundle that cost as much as one signature.
+const BUNDLED_TRANSFERS_PER_WEIGHT: usize = 4;
 /// What a request weighs in a shared job besides its transfers: the cost of finding that it is the
 /// one with a bad signature.
 const REQUEST_WEIGHT: usize = 8;
@@ -54,35 +56,71 @@ pub(super) enum RepeatPolicy {
 /// The queue of all admissions. An item yields `None` if one of its signatures is invalid.
 type SharedJobs = Batcher<QueuedCandidates, Option<Admissions>>;
 
+/// Part of a request on its way through admission.
+type Chunk<'a> = Vec<ScreenedCandidate<'a>>;
+
+fn compute_weight(candidate: &Candidate) -> usize {
+    let count = candidate.get_transfer_count();
+    match candidate {
+        Candidate::Run(run) if run.get_transfer(0).get_bundle().is_none() => count,
+        _ => 1 + count / BUNDLED_TRANSFERS_PER_WEIGHT,
+    }
+}
+
+/// Removes the candidates of one job from the front of `candidates`, and returns them with their weight.
+fn split_part<'a>(candidates: &mut &'a [Candidate]) -> (&'a [Candidate], usize) {
+    let (mut count, mut total_weight) = (0, 0);
+    while let Some(weight) = candidates.get(count).map(compute_weight)
+        && total_weight + weight <= JOB_WEIGHT
+    {
+        (count, total_weight) = (count + 1, total_weight + weight);
+    }
+    let part = candidates.split_off(..count);
+    (part.expect("count is within the slice"), total_weight)
+}
+
+fn finish_chunk(chunk: Chunk<'_>, time_ms: u64) -> Admissions {
+    let items = (chunk
+        .into_iter()
+        .flat_map(ScreenedCandidate::into_admissions))
+    .collect();
+    Admissions { items, time_ms }
+}
+
 pub(crate) struct Admitter {
     pub submitter: Arc<dyn Submitter>,
-    pending: Arc<PendingTable>,
+    pending: Arc<PendingRuns>,
+    chain: Arc<Chain>,
     verifier: Arc<dyn Verifier>,
     reader: Arc<dyn ChainReader>,
     shared_jobs: Arc<SharedJobs>,
 }
 
 impl Admitter {
+    /// Up to `thread_count` shared jobs run at a time.
     pub fn new(
-        pending: Arc<PendingTable>,
+        pending: Arc<PendingRuns>,
+        chain: Arc<Chain>,
         verifier: Arc<dyn Verifier>,
         reader: Arc<dyn ChainReader>,
         submitter: Arc<dyn Submitter>,
+        thread_count: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
             pending,
+            chain,
             verifier,
             reader,
             submitter,
-            shared_jobs: Batcher::new(TRANSFERS_PER_JOB, 1),
+            shared_jobs: Batcher::new(JOB_WEIGHT, thread_count),
         })
     }
 
-    /// Returns one admission for each of `candidates`, which have waited since `queued_at`.
+    /// Returns the admissions of `candidates`, which have waited since `queued_at`.
     pub(super) async fn admit_transfers(
         self: &Arc<Self>,
         caller: &Caller,
-        candidates: &[Candidate],
+        mut candidates: &[Candidate],
         policy: RepeatPolicy,
         queued_at: Instant,
     ) -> Result<Admissions, ApiError> {
@@ -91,11 +129,15 @@ impl Admitter {
             items: Vec::with_capacity(candidates.len()),
             time_ms: get_unix_time_ms(),
         };
-        for candidates in candidates.chunks(TRANSFERS_PER_JOB) {
-            let part = self
-                .admit_part(caller, candidates, policy, deadline)
-                .await?;
-            if !part.has_queue_timeout() {
+        while let Some(first) = candidates.first() {
+            if let Ok(admission) = first.decide_early() {
+                admissions.items.push(admission);
+                candidates = &candidates[1..];
+                continue;
+            }
+            let (part, weight) = split_part(&mut candidates);
+            let part = (self.admit_part(caller, part, weight, policy, deadline)).await?;
+            if !part.has_refusal(Overload::Verification) {
                 deadline = Instant::now() + MAX_QUEUE_TIME;
             }
             admissions.items.extend(part.items);
@@ -108,6 +150,7 @@ impl Admitter {
         self: &Arc<Self>,
         caller: &Caller,
         candidates: &[Candidate],
+        weight: usize,
         policy: RepeatPolicy,
         mut deadline: Instant,
     ) -> Result<Admissions, ApiError> {
@@ -118,7 +161,7 @@ impl Admitter {
         };
         if policy == RepeatPolicy::AnswerFromIndex {
             let ticket = Ticket {
-                weight: REQUEST_WEIGHT + candidates.len(),
+                weight: REQUEST_WEIGHT + weight,
                 flow_keys: caller.get_flow_keys(),
                 deadline: Some(deadline),
             };
@@ -140,120 +183,107 @@ impl Admitter {
         caller.run_job(WorkClass::Submit, job).await
     }
 
-    /// Records transfers that the backend recovered from its disk.
-    pub fn restore_transfers(&self, transfers: &[Transfer]) {
+    /// Records runs that the backend recovered from its disk.
+    pub fn restore_runs(&self, runs: &[Run]) {
         let (persisted, receiver) = oneshot::channel();
-        let _ = persisted.send(());
+        let (_, persistence) = (persisted.send(()), receiver.shared());
         let tip = self.reader.get_chain_state();
-        let verifier = self.verifier.bind_configuration(tip.get_configuration());
-        let references = Vec::from_iter(transfers.iter().map(Transfer::as_ref));
-        let revoked = find_invalid(&references, |transfers| {
-            tip.get_configuration().get_number() == 0 || verifier.verify_batch(&[], transfers)
-        });
-        let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
-        (self.pending).restore_transfers(&tip, transfers, &revoked, now_ms, &receiver.shared());
+        let (now_ms, monotonic_ms) = (self.get_now_ms(&tip), self.pending.get_monotonic_ms());
+        let mut chunk = Vec::from_iter(runs.iter().map(|run| ScreenedCandidate {
+            admissions: Vec::new(),
+            unverified: Some((run, run.select_all())),
+        }));
+        // A later configuration can have revoked their keys.
+        if tip.get_configuration().get_number() > 0 {
+            self.refuse_invalid(&tip, &mut chunk);
+        }
+        for (run, valid) in chunk.iter().filter_map(|screened| screened.unverified) {
+            let waiter = Waiter::new(persistence.clone());
+            (self.pending.table).restore_run(run, valid, &tip, now_ms, monotonic_ms, waiter);
+        }
+    }
+
+    /// The chain's time stands still in a halt.
+    fn get_now_ms(&self, tip: &ChainState) -> u64 {
+        self.submitter.get_clock_ms().max(tip.get_next_start_ms())
+    }
+
+    fn screen_requests<'a>(
+        &self,
+        tip: &ChainState,
+        requests: &'a [QueuedCandidates],
+    ) -> Vec<Chunk<'a>> {
+        let screener = Screener {
+            table: &self.pending.table,
+            chain: &self.chain,
+            reader: &*self.reader,
+            tip,
+            now_ms: self.get_now_ms(tip),
+            post_dated_times_ms: self.reader.get_post_dated_times_ms(),
+        };
+        let now = Instant::now();
+        let screen_request = |request: &'a QueuedCandidates| {
+            (request.candidates.iter())
+                .map(|candidate| screener.screen_candidate(candidate, request.deadline <= now))
+                .collect()
+        };
+        requests.iter().map(screen_request).collect()
     }
 
     /// The search for a bad signature costs up to ten times more than a verification. So a request
     /// that has one is left out, and pays for the search in a job of its own.
     fn admit_together(&self, requests: &[QueuedCandidates]) -> Vec<Option<Admissions>> {
         let tip = self.reader.get_chain_state();
-        let mut chunks = Vec::from_iter(
-            requests
-                .iter()
-                .map(|request| self.screen_candidates(&tip, request)),
-        );
-        let verify_chunks = |chunks: &[Chunk<'_>]| {
-            self.verify_signatures(&tip, chunks.iter().flat_map(|chunk| &chunk.unverified))
-        };
-        for index in find_invalid(&chunks, verify_chunks) {
-            chunks[index].unverified.clear();
-        }
-        let time_ms = self.commit_chunks(&tip, &mut chunks, RepeatPolicy::AnswerFromIndex);
-        let finish_chunk = |chunk: Chunk<'_>| {
-            let items = chunk.admissions.into_iter().collect::<Option<_>>()?;
-            Some(Admissions { items, time_ms })
-        };
-        chunks.into_iter().map(finish_chunk).collect()
-    }
-
-    fn admit_alone(&self, candidates: &QueuedCandidates, policy: RepeatPolicy) -> Admissions {
-        let tip = self.reader.get_chain_state();
-        let mut chunk = self.screen_candidates(&tip, candidates);
-        let Chunk {
-            admissions,
-            unverified,
-        } = &mut chunk;
-        for invalid in find_invalid(unverified, |items| {
-            self.verify_signatures(&tip, items.iter())
-        }) {
-            let Unverified {
-                index, identity, ..
-            } = unverified[invalid];
-            let reason = "invalid signature: it is not debtor_member's for this network_id";
-            admissions[index] = Some(Admission::refuse_by_configuration(
-                &tip,
-                identity.key,
-                reason.into(),
-            ));
-        }
-        unverified.retain(|item| admissions[item.index].is_none());
-        let time_ms = self.commit_chunks(&tip, std::slice::from_mut(&mut chunk), policy);
-        let items = chunk.admissions.into_iter().flatten().collect();
-        Admissions { items, time_ms }
-    }
-
-    /// Decides what needs no signature check. It charges no quota.
-    fn screen_candidates<'a>(&self, tip: &ChainState, queued: &'a QueuedCandidates) -> Chunk<'a> {
-        let (candidates, is_late) = (&queued.candidates, queued.deadline <= Instant::now());
-        // The chain's time stands still in a halt.
-        let now_ms = self.submitter.get_clock_ms().max(tip.get_next_start_ms());
-        let post_dated_times_ms = self.reader.get_post_dated_times_ms();
-        let mut admissions = Vec::with_capacity(candidates.len());
-        let mut unverified = Vec::with_capacity(candidates.len());
-        for (index, candidate) in candidates.iter().enumerate() {
-            let add_unverified = |transfer: &'a Transfer| {
-                let identity = TransferIdentity::new(transfer, tip);
-                unverified.push(Unverified {
-                    index,
-                    transfer: transfer.as_ref(),
-                    identity,
-                });
-            };
-            admissions.push(
-                check_candidate(tip, now_ms, &post_dated_times_ms, candidate)
-                    .map(add_unverified)
-                    .err(),
-            );
-        }
-        let identities = unverified.iter().map(|item| &item.identity);
-        let mut decisions = self
-            .pending
-            .screen_transfers(identities, now_ms, tip.get_next_start_ms())
-            .into_iter();
-        unverified.retain(|item| {
-            let decision = (decisions.next().flatten())
-                .or(is_late.then_some(Decision::Refused(Overload::Verification)));
-            admissions[item.index] =
-                decision.map(|decision| Admission::new(item.identity.key, decision));
-            admissions[item.index].is_none()
+        let mut chunks = self.screen_requests(&tip, requests);
+        let invalid_indexes = find_invalid(&chunks, |chunks| {
+            let signatures = (chunks.iter().flatten()).flat_map(ScreenedCandidate::iter_signatures);
+            self.verify_signatures(&tip, signatures.map(|(transfer, _)| transfer))
         });
-        Chunk {
-            admissions,
-            unverified,
+        (invalid_indexes.iter()).for_each(|index| chunks[*index].clear());
+        let time_ms = self.commit_chunks(&tip, &mut chunks, RepeatPolicy::AnswerFromIndex);
+        (chunks.into_iter())
+            .map(|chunk| (!chunk.is_empty()).then(|| finish_chunk(chunk, time_ms)))
+            .collect()
+    }
+
+    fn admit_alone(&self, request: &QueuedCandidates, policy: RepeatPolicy) -> Admissions {
+        let tip = self.reader.get_chain_state();
+        let mut chunks = self.screen_requests(&tip, std::slice::from_ref(request));
+        self.refuse_invalid(&tip, &mut chunks[0]);
+        let time_ms = self.commit_chunks(&tip, &mut chunks, policy);
+        finish_chunk(chunks.remove(0), time_ms)
+    }
+
+    /// Refuses the unverified transfers of `chunk` whose signatures are invalid.
+    fn refuse_invalid(&self, tip: &ChainState, chunk: &mut Chunk<'_>) {
+        let signatures =
+            Vec::from_iter(chunk.iter().enumerate().flat_map(|(position, screened)| {
+                (screened.iter_signatures()).map(move |signature| (position, signature))
+            }));
+        for invalid_index in find_invalid(&signatures, |signatures| {
+            self.verify_signatures(tip, signatures.iter().map(|(_, (transfer, _))| *transfer))
+        }) {
+            let (position, (_, invalid)) = signatures[invalid_index];
+            let screened = &mut chunk[position];
+            let (run, unverified) = screened.unverified.as_mut().expect("it has a signature");
+            *unverified = *unverified - invalid;
+            screened.admissions.extend(invalid.iter().map(|index| {
+                let reason = "invalid signature: it is not debtor_member's for this network_id";
+                let key = run.get_transfer(index).get_key();
+                let refusal = Admission::refuse_by_configuration(tip, key, reason.into());
+                (index, refusal)
+            }));
         }
     }
 
     fn verify_signatures<'a>(
         &self,
         tip: &ChainState,
-        items: impl Iterator<Item = &'a Unverified<'a>>,
+        transfers: impl Iterator<Item = TransferRef<'a>>,
     ) -> bool {
-        let transfers: Vec<_> = items.map(|item| item.transfer).collect();
+        let transfers = Vec::from_iter(transfers);
         transfers.is_empty()
-            || self
-                .verifier
-                .bind_configuration(tip.get_configuration())
+            || (self.verifier.bind_configuration(tip.get_configuration()))
                 .verify_batch(&[], &transfers)
     }
 
@@ -265,35 +295,33 @@ impl Admitter {
         chunks: &mut [Chunk<'_>],
         policy: RepeatPolicy,
     ) -> u64 {
+        let (table, monotonic_ms) = (&self.pending.table, self.pending.get_monotonic_ms());
         let (persisted, receiver) = oneshot::channel();
-        let items = Vec::from_iter(chunks.iter().flat_map(|chunk| &chunk.unverified));
-        let identities = items.iter().map(|item| item.identity);
-        let decisions = (self.pending).insert_transfers(identities, &receiver.shared());
-        self.pending
-            .refuse_outdated(tip.get_configuration(), tip.get_next_start_ms());
-        let (indices, time_ms) = (self.check_index(&decisions, policy), get_unix_time_ms());
-        let indices = indices
-            .inspect_err(|cause| tracing::warn!(%cause, "failed to read the transfer index"))
-            .unwrap_or_default();
-        let (mut transfers, mut unsubmitted_bytes) = (Vec::new(), BTreeMap::new());
-        for (index, (item, decision)) in items.iter().zip(&decisions).enumerate() {
-            if indices.binary_search(&index).is_ok() {
-                // Copied, so that a few admitted transfers do not pin a large request body.
-                transfers.push(item.transfer.to_transfer());
-            } else if matches!(decision, Decision::Inserted(_)) {
-                let member = item.identity.key.debtor_member;
-                *unsubmitted_bytes.entry(member).or_default() += item.identity.byte_size;
+        let (persistence, mut inserted) = (receiver.shared(), Vec::new());
+        for screened in chunks.iter_mut().flatten() {
+            let is_used = |(_, verified): &(_, Selection)| !verified.is_empty();
+            if let Some((run, verified)) = screened.unverified.filter(is_used) {
+                let create_waiter = |_: &Run| Waiter::new(persistence.clone());
+                let (placements, pending) =
+                    table.insert_run(run, verified, tip, monotonic_ms, create_waiter);
+                screened.add_placements(run, placements);
+                inserted.extend(pending);
             }
         }
-        self.pending.release_quota(unsubmitted_bytes);
-        if !transfers.is_empty() {
-            (self.submitter).submit_transfers(transfers, tip.get_configuration(), persisted);
+        if policy == RepeatPolicy::AnswerFromIndex
+            && let Err(cause) = self.resolve_from_index(&inserted)
+        {
+            log_storage_failure("read the transfer index", cause);
+            (inserted.iter()).for_each(|pending| report_resolutions(table.withdraw_run(pending)));
         }
-        let mut decisions = decisions.into_iter();
-        for chunk in chunks.iter_mut() {
-            for (item, decision) in chunk.unverified.iter().zip(&mut decisions) {
-                chunk.admissions[item.index] = Some(Admission::new(item.identity.key, decision));
-            }
+        let runs = Vec::from_iter(
+            inserted
+                .iter()
+                .filter_map(|run| table.extract_unresolved(run)),
+        );
+        let time_ms = get_unix_time_ms();
+        if !runs.is_empty() {
+            (self.submitter).submit_transfers(runs, tip.get_configuration(), persisted);
         }
         if policy == RepeatPolicy::AnswerFromIndex {
             self.recheck_attached(chunks);
@@ -301,68 +329,35 @@ impl Admitter {
         time_ms
     }
 
-    /// Resolves the resubmitted entries that a skipped slot has decided. The backend holds their
-    /// transfers, so it releases their quota, and they stay pending if the index is unreadable.
+    /// Resolves the resubmitted transfers that a skipped slot has decided. The backend holds them,
+    /// so they stay pending if the index is unreadable.
     fn recheck_attached(&self, chunks: &[Chunk<'_>]) {
-        let admissions = chunks.iter().flat_map(|chunk| &chunk.admissions);
-        let entries = Vec::from_iter(admissions.filter_map(|admission| match admission {
-            Some(Admission::Pending(entry)) if entry.needs_lookup() => Some(entry),
+        let admissions = (chunks.iter().flatten()).flat_map(|screened| &screened.admissions);
+        let mut runs = Vec::from_iter(admissions.filter_map(|(_, admission)| match admission {
+            Admission::Pending(pending, _) if pending.needs_lookup() => Some(pending.clone()),
             _ => None,
         }));
-        if !entries.is_empty()
-            && let Err(cause) = self.resolve_from_index(&entries)
-        {
+        runs.sort_unstable_by_key(Arc::as_ptr);
+        runs.dedup_by_key(|pending| Arc::as_ptr(pending));
+        if let Err(cause) = self.resolve_from_index(&runs) {
             log_storage_failure("read the transfer index", cause);
         }
     }
 
-    /// Resolves the `entries` that need no block, and returns for each whether it remains.
-    fn resolve_from_index(
-        &self,
-        entries: &[&Arc<PendingTransfer>],
-    ) -> Result<Vec<bool>, BackendError> {
-        let keys: Vec<_> = entries.iter().map(|entry| entry.identity.key).collect();
-        let lookups = self.reader.look_up_transfers(&keys)?;
-        Ok((self.pending).apply_lookups(entries, lookups, &self.reader.get_chain_state()))
-    }
-
-    /// Looks up the inserted entries and returns the indices of the decisions that need a block.
-    fn check_index(
-        &self,
-        decisions: &[Decision],
-        policy: RepeatPolicy,
-    ) -> Result<Vec<usize>, BackendError> {
-        let (indices, entries): (Vec<_>, Vec<_>) = decisions
-            .iter()
-            .enumerate()
-            .filter_map(|(index, decision)| match decision {
-                Decision::Inserted(entry) => Some((index, entry)),
-                _ => None,
-            })
-            .unzip();
-        if entries.is_empty() || policy == RepeatPolicy::RequireBlock {
-            return Ok(indices);
+    /// Resolves the transfers of `runs` that need no block.
+    fn resolve_from_index(&self, runs: &[Arc<PendingRun>]) -> Result<(), BackendError> {
+        if runs.is_empty() {
+            return Ok(());
         }
-        let pending_flags = self.resolve_from_index(&entries).inspect_err(|_| {
-            let reason = "failed to read the transfer index";
-            self.pending.refuse_entries(&entries, reason);
-        })?;
-        let pairs = indices.into_iter().zip(pending_flags);
-        Ok(pairs
-            .filter_map(|(index, is_pending)| is_pending.then_some(index))
-            .collect())
+        let transfers = runs.iter().flat_map(|pending| pending.run.iter());
+        let keys = Vec::from_iter(transfers.map(TransferRef::get_key));
+        let lookups = self.reader.look_up_transfers(&keys)?;
+        let (tip, mut remaining) = (self.reader.get_chain_state(), &lookups[..]);
+        for pending in runs {
+            let (own, rest) = remaining.split_at(pending.run.get_transfer_count());
+            report_resolutions(self.pending.table.apply_lookups(pending, own, &tip));
+            remaining = rest;
+        }
+        Ok(())
     }
-}
-
-struct Unverified<'a> {
-    /// The index in [`Chunk::admissions`].
-    index: usize,
-    transfer: TransferRef<'a>,
-    identity: TransferIdentity,
-}
-
-/// Part of a request on its way through admission.
-struct Chunk<'a> {
-    admissions: Vec<Option<Admission>>,
-    unverified: Vec<Unverified<'a>>,
 }

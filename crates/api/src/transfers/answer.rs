@@ -12,12 +12,6 @@ pub(super) const PATH_BYTES: usize = 2048;
 /// The memory of one such answer.
 pub(super) const ANSWER_BYTES: usize = size_of::<Answer>() + PATH_BYTES;
 
-/// Returns whether `entry` can hide an earlier use of its id by a body with `deadline_ms`.
-pub(super) fn can_be_second_use(entry: &IndexEntry, deadline_ms: u64, window_ms: u64) -> bool {
-    entry.retain_until_ms > deadline_ms.saturating_add(window_ms)
-        && entry.retain_until_ms != IndexEntry::PERMANENT
-}
-
 pub(super) fn is_cancel(transfer: TransferRef<'_>) -> bool {
     transfer.get_marker() == Some(Marker::Cancel)
 }

@@ -1,22 +1,73 @@
-//! An element of a submission, and its state after admission.
+//! The parts of a submission, and their state after admission.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use delmora_mempool::{Decision, Overload, Placement, Run};
 use delmora_types::api::{MalformedTransfer, TransferResult, TransferStatus};
-use delmora_types::{ChainState, Outcome, Transfer, TransferKey, TransferRef};
+use delmora_types::{ChainState, MemberId, Outcome, ReceiptPaths, Slot, TransferKey, TransferRef};
 
 use super::answer::Answer;
-use super::pending::Decision;
-use super::pending_transfer::PendingTransfer;
-use super::quota::Overload;
+use super::waiter::{PendingRun, Waiter};
 
-/// One element of a submission.
-pub(crate) type Candidate = Result<Transfer, MalformedTransfer>;
+/// Consecutive elements of a submission.
+#[derive(Clone)]
+pub(crate) enum Candidate {
+    Run(Run),
+    /// The bytes of a pending run, which were not decoded.
+    Resent(Arc<PendingRun>),
+    /// Transfers beyond their member's window, which were not decoded.
+    Refused(Vec<TransferKey>),
+    Malformed(Box<MalformedTransfer>),
+}
 
-/// The state of one element after admission.
+impl Candidate {
+    pub fn get_run(&self) -> Option<&Run> {
+        match self {
+            Self::Run(run) => Some(run),
+            Self::Resent(pending) => Some(&pending.run),
+            Self::Refused(_) | Self::Malformed(_) => None,
+        }
+    }
+
+    pub fn get_transfer_count(&self) -> usize {
+        match self {
+            Self::Refused(keys) => keys.len(),
+            _ => self.get_run().map_or(1, Run::get_transfer_count),
+        }
+    }
+
+    /// Returns the debtors of its well-formed transfers, at least once each.
+    pub fn iter_members(&self) -> impl Iterator<Item = MemberId> {
+        let keys = match self {
+            Self::Refused(keys) => &keys[..],
+            _ => &[],
+        };
+        (keys.iter().map(|key| key.debtor_member)).chain(self.get_run().map(Run::get_member))
+    }
+
+    /// Returns the admission of a candidate that needs no thread, or else its run.
+    pub(super) fn decide_early(&self) -> Result<Admission, &Run> {
+        match self {
+            Self::Run(run) => Err(run),
+            Self::Resent(pending) if pending.needs_lookup() => Err(&pending.run),
+            Self::Resent(pending) => Ok(Admission::Pending(
+                pending.clone(),
+                0..pending.run.get_transfer_count(),
+            )),
+            Self::Refused(keys) => Ok(Admission::Overloaded(keys.clone(), Overload::Window)),
+            Self::Malformed(malformed) => Ok(Admission::Malformed(malformed.clone())),
+        }
+    }
+}
+
+/// The state of consecutive elements after admission. The variants with one key have one element.
 pub(super) enum Admission {
-    Pending(Arc<PendingTransfer>),
-    Overloaded(TransferKey, Overload),
+    /// They have the bodies at these indexes of this run.
+    Pending(Arc<PendingRun>, Range<usize>),
+    /// They are exact copies of transfers that this slot has applied.
+    Finalized(Slot, Vec<(TransferKey, ReceiptPaths)>),
+    Overloaded(Vec<TransferKey>, Overload),
     /// It was never valid.
     Malformed(Box<MalformedTransfer>),
     /// It is not valid now, with the reason, but its key may have taken effect.
@@ -26,10 +77,17 @@ pub(super) enum Admission {
 }
 
 impl Admission {
-    pub fn new(key: TransferKey, decision: Decision) -> Self {
+    /// `placement` is about the submitted `run`.
+    pub fn from_placement(run: &Run, placement: Placement<Waiter>) -> Self {
+        let Placement { indexes, decision } = placement;
         match decision {
-            Decision::Inserted(entry) | Decision::Attached(entry) => Self::Pending(entry),
-            Decision::Refused(cause) => Self::Overloaded(key, cause),
+            Decision::Pending { run, first_index } => {
+                Self::Pending(run, first_index..first_index + indexes.len())
+            }
+            Decision::Refused(cause) => {
+                let keys = indexes.map(|index| run.get_transfer(index).get_key());
+                Self::Overloaded(keys.collect(), cause)
+            }
         }
     }
 
@@ -45,37 +103,42 @@ impl Admission {
         }))
     }
 
-    pub fn get_unresolved(&self) -> Option<&PendingTransfer> {
+    /// Returns the run and the indexes of a pending admission, unless all of them are resolved.
+    pub fn get_unresolved(&self) -> Option<(&PendingRun, &Range<usize>)> {
         match self {
-            Self::Pending(entry) if !entry.answer.initialized() => Some(entry),
+            Self::Pending(pending, indexes) if !pending.waiter.is_resolved(indexes) => {
+                Some((pending, indexes))
+            }
             _ => None,
         }
     }
 
-    /// Returns the current answer.
-    pub fn into_answer(self) -> Answer {
+    /// Appends the current answer of each element to `answers`.
+    pub fn append_answers(self, answers: &mut Vec<Answer>) {
         match self {
-            Self::Pending(entry) => {
-                let key = entry.identity.key;
-                let answer = match Arc::try_unwrap(entry) {
-                    Ok(entry) => entry.answer.into_inner(),
-                    Err(shared) => shared.answer.get().cloned(),
-                };
-                answer.map_or_else(
-                    || Answer::new(key, TransferStatus::Pending),
-                    |answer| *answer,
-                )
+            Self::Pending(pending, indexes) => {
+                (pending.waiter).append_answers(&pending.run, indexes, answers)
             }
-            Self::Overloaded(key, cause) => {
+            Self::Finalized(slot, transfers) => {
+                answers.extend(transfers.into_iter().map(|(key, paths)| Answer {
+                    paths: Some(paths),
+                    ..Answer::new(key, TransferStatus::Finalized).with_slot(slot)
+                }))
+            }
+            Self::Overloaded(keys, cause) => answers.extend(keys.into_iter().map(|key| {
                 Answer::new(key, TransferStatus::Overloaded).with_reason(cause.get_reason())
-            }
-            Self::Refused(key, reason) => Answer::new(key, TransferStatus::Rejected)
-                .with_reason(reason)
-                .into_provisional(),
-            Self::Ineligible(key, outcome) => Answer::from_refusal(key, outcome)
-                .expect("the outcome is a refusal")
-                .into_provisional(),
-            Self::Malformed(malformed) => Answer::from(TransferResult {
+            })),
+            Self::Refused(key, reason) => answers.push(
+                Answer::new(key, TransferStatus::Rejected)
+                    .with_reason(reason)
+                    .into_provisional(),
+            ),
+            Self::Ineligible(key, outcome) => answers.push(
+                Answer::from_refusal(key, outcome)
+                    .expect("the outcome is a refusal")
+                    .into_provisional(),
+            ),
+            Self::Malformed(malformed) => answers.push(Answer::from(TransferResult {
                 debtor_member: malformed.debtor_member,
                 id: malformed.id,
                 status: TransferStatus::Rejected,
@@ -86,7 +149,7 @@ impl Admission {
                 repeat_receipt: None,
                 absence: None,
                 is_whole_id: false,
-            }),
+            })),
         }
     }
 }
@@ -99,17 +162,25 @@ pub(super) struct Admissions {
 }
 
 impl Admissions {
-    /// Returns whether a transfer was refused because it waited too long for its verification.
-    pub fn has_queue_timeout(&self) -> bool {
+    /// Returns whether a transfer was refused with `cause`.
+    pub fn has_refusal(&self, cause: Overload) -> bool {
         (self.items.iter())
-            .any(|item| matches!(item, Admission::Overloaded(_, Overload::Verification)))
+            .any(|item| matches!(item, Admission::Overloaded(_, other) if *other == cause))
     }
 }
 
-/// Iterates over the well-formed `candidates` with their indices.
+pub(crate) fn count_transfers(candidates: &[Candidate]) -> usize {
+    candidates.iter().map(Candidate::get_transfer_count).sum()
+}
+
+/// Iterates over the decoded transfers of `candidates`, with their indices among all elements.
 pub(super) fn iter_transfers(
     candidates: &[Candidate],
 ) -> impl Iterator<Item = (usize, TransferRef<'_>)> {
-    (candidates.iter().enumerate())
-        .filter_map(|(index, candidate)| Some((index, candidate.as_ref().ok()?.as_ref())))
+    let mut end = 0;
+    candidates.iter().flat_map(move |candidate| {
+        let start = end;
+        end += candidate.get_transfer_count();
+        (start..).zip(candidate.get_run().into_iter().flat_map(Run::iter))
+    })
 }

@@ -3,12 +3,16 @@
 //! After an outage, thousands of requests ask for receipts in the same few blocks. All that wait
 //! for a slot share one search, which the first of them to obtain the block runs.
 
+use std::borrow::Borrow;
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
-use delmora_types::{FinalizedBlock, ReceiptBuilder, ReceiptPaths, Slot, Transfer, TransferKey};
+use ahash::AHashMap;
+use delmora_types::{ReceiptPaths, Slot, Transfer, TransferKey};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
+
+use super::block_receipts::BlockReceipts;
 
 /// The searches that requests wait for.
 #[derive(Default)]
@@ -42,26 +46,16 @@ pub(crate) struct PathSearch {
     /// `None` once the search has started.
     keys: Mutex<Option<HashSet<TransferKey>>>,
     /// The transfers with those keys that the block applied.
-    pub found: SetOnce<HashMap<TransferKey, (ReceiptPaths, Transfer)>>,
+    pub found: SetOnce<AHashMap<TransferKey, (ReceiptPaths, Transfer)>>,
 }
 
 impl PathSearch {
     /// Sets `found`, unless another request has started the search.
-    pub fn search_block(&self, finalized: &FinalizedBlock) {
+    pub fn search_block<T: Borrow<BlockReceipts>>(&self, get_receipts: impl FnOnce() -> T) {
         let Some(keys) = self.keys.lock().take() else {
             return;
         };
-        let (indexes, transfers): (Vec<_>, Vec<_>) = (finalized.iter_outcomes().enumerate())
-            .filter(|(_, (transfer, outcome))| {
-                outcome.uses_id() && keys.contains(&transfer.get_key())
-            })
-            .take(keys.len())
-            .map(|(index, (transfer, _))| (index, transfer))
-            .unzip();
-        let all_paths = ReceiptBuilder::new(finalized).build_all_paths(&indexes);
-        let found = (transfers.into_iter().zip(all_paths))
-            .map(|(transfer, paths)| (transfer.get_key(), (paths, transfer.to_transfer())));
         // Only the request that took the keys sets it.
-        let _ = self.found.set(found.collect());
+        let _ = self.found.set(get_receipts().borrow().find_uses(keys));
     }
 }

@@ -11,6 +11,7 @@ use delmora_types::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::{ANSWER_BYTES, Answer, PATH_BYTES};
+use super::block_receipts::BlockReceipts;
 use super::path_search::PathSearch;
 use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::connection::Caller;
@@ -112,7 +113,7 @@ pub(super) async fn attach_repeat_receipts(
                 ReceiptBuilder::new(&finalized).build_all_paths(&block_indexes)
             };
             state.chain.wait_for_slot(slot).await;
-            let building = (state.chain).process_block(caller, slot, WorkClass::Submit, job);
+            let building = (state.chain).process_block(caller, slot, WorkClass::Completion, job);
             let (all_paths, _) = building.await?;
             let proof = load_slot_proof(state, caller, slot).await?;
             (caller.reservation).add_bytes(proof.byte_size, Priority::Completion)?;
@@ -234,8 +235,11 @@ async fn run_search(
     slot: Slot,
     search: &Arc<PathSearch>,
 ) -> Result<(), ApiError> {
-    let job_search = search.clone();
-    let job = move |finalized: Arc<_>| job_search.search_block(&finalized);
+    let (job_search, chain) = (search.clone(), state.chain.clone());
+    let job = move |finalized| match chain.get_recent_block(slot) {
+        Some(recent) => job_search.search_block(|| recent.get_receipts()),
+        None => job_search.search_block(|| BlockReceipts::new(finalized)),
+    };
     tokio::select! {
         biased;
         _ = search.found.wait() => Ok(()),

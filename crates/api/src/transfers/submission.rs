@@ -3,27 +3,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use delmora_mempool::{Overload, Run};
 use delmora_types::Fingerprints;
 use delmora_types::api::TransferResult;
-use delmora_types::api::TransferStatus::{Expired, Indeterminate, Overloaded};
+use delmora_types::api::TransferStatus::{Expired, Indeterminate};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::attach_absences;
 use super::admission::{Admitter, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
-use super::candidate::{Admission, Admissions, Candidate, iter_transfers};
+use super::candidate::{Admission, Admissions, Candidate, count_transfers, iter_transfers};
 use super::id_state::{IdState, find_id_states};
-use super::pending_transfer::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
 use super::version_3;
+use super::waiter::PERSISTENCE_TIMEOUT;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
 use crate::state::State;
 
-/// The memory of one element while its request waits, a reason for its refusal included.
-const ELEMENT_BYTES: usize = size_of::<Candidate>() + size_of::<Admission>() + 256;
+/// The memory of one element besides its bytes while its request waits, a reason for its refusal included.
+const ELEMENT_BYTES: usize = size_of::<Admission>() + 320;
 
 /// The response to a [`Submission`].
 pub(crate) struct SubmissionResults {
@@ -53,17 +54,22 @@ impl Submission<'_> {
         &self,
         candidates: &[Candidate],
     ) -> Result<SubmissionResults, ApiError> {
-        let copied_bytes: usize = candidates.iter().map(count_copied_bytes).sum();
-        let byte_count = candidates.len() * ELEMENT_BYTES + copied_bytes;
+        let byte_count =
+            count_transfers(candidates) * ELEMENT_BYTES + candidates.len() * Run::OVERHEAD_BYTES;
         (self.caller.reservation).add_bytes(byte_count, Priority::Admission)?;
         let admissions = self
             .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex, self.received_at)
             .await?;
-        let (admitted_at_ms, has_queue_timeout) =
-            (admissions.time_ms, admissions.has_queue_timeout());
+        let admitted_at_ms = admissions.time_ms;
+        let is_backlogged = admissions.has_refusal(Overload::Window)
+            || admissions.has_refusal(Overload::Verification);
         let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
         if !unproved.is_empty() {
-            let repeats = Vec::from_iter(unproved.iter().map(|index| candidates[*index].clone()));
+            let transfers = iter_transfers(candidates)
+                .filter(|(index, _)| unproved.binary_search(index).is_ok())
+                .map(|(_, transfer)| transfer.to_transfer());
+            let runs = Run::from_transfers(&Vec::from_iter(transfers));
+            let repeats = Vec::from_iter(runs.into_iter().map(Candidate::Run));
             let admitting =
                 self.admit_transfers(&repeats, RepeatPolicy::RequireBlock, Instant::now());
             let (repeat_answers, _) = self.complete_admissions(&repeats, admitting.await?).await?;
@@ -72,9 +78,6 @@ impl Submission<'_> {
             }
         }
         let results = Vec::from_iter(answers.into_iter().map(|answer| answer.result));
-        let refused = results.iter().find(|result| result.status == Overloaded);
-        let is_backlogged = (refused.and_then(|result| result.debtor_member))
-            .is_some_and(|member| has_queue_timeout || self.state.pending.is_backlogged(member));
         Ok(SubmissionResults {
             results,
             admitted_at_ms,
@@ -104,9 +107,10 @@ impl Submission<'_> {
         }: Admissions,
     ) -> Result<(Vec<Answer>, Vec<usize>), ApiError> {
         self.wait_for_answers(&admissions).await?;
-        (self.caller.reservation)
-            .add_bytes(admissions.len() * ANSWER_BYTES, Priority::Completion)?;
-        let mut answers = Vec::from_iter(admissions.into_iter().map(Admission::into_answer));
+        let answer_count = count_transfers(candidates);
+        (self.caller.reservation).add_bytes(answer_count * ANSWER_BYTES, Priority::Completion)?;
+        let mut answers = Vec::with_capacity(answer_count);
+        (admissions.into_iter()).for_each(|admission| admission.append_answers(&mut answers));
         // Boxed, so that a waiting request does not hold the memory of these steps.
         if answers.iter().any(|answer| answer.is_provisional) {
             Box::pin(self.confirm_answers(candidates, &mut answers)).await;
@@ -119,15 +123,14 @@ impl Submission<'_> {
     /// then until the unresolved ones are on disk.
     async fn wait_for_answers(&self, admissions: &[Admission]) -> Result<(), ApiError> {
         let iter_unresolved = || admissions.iter().filter_map(Admission::get_unresolved);
-        // A block resolves entries in order, so waiting for the last one first takes one wake-up.
+        // A block resolves runs in order, so waiting for the last one first takes one wake-up.
         let Some(last) = iter_unresolved().next_back() else {
             return Ok(());
         };
         if !self.wait_timeout.is_zero() {
             let all_resolved = async {
-                last.answer.wait().await;
-                for entry in iter_unresolved() {
-                    entry.answer.wait().await;
+                for (pending, indexes) in [last].into_iter().chain(iter_unresolved()) {
+                    pending.waiter.wait_for_resolution(indexes).await;
                 }
             };
             let waiting = timeout_at(self.arrival + self.wait_timeout, all_resolved);
@@ -140,10 +143,10 @@ impl Submission<'_> {
             }
         }
         let all_persisted = async {
-            for entry in iter_unresolved() {
+            for (pending, indexes) in iter_unresolved() {
                 tokio::select! {
-                    Ok(()) = entry.persistence.clone() => {}
-                    _ = entry.answer.wait() => {}
+                    Ok(()) = pending.waiter.persistence.clone() => {}
+                    () = pending.waiter.wait_for_resolution(indexes) => {}
                 }
             }
         };
@@ -206,9 +209,11 @@ impl Submission<'_> {
     async fn prove_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) -> Vec<usize> {
         let (state, caller) = (self.state, self.caller);
         // An error has made the affected answers retryable, here and below.
-        let class = self.has_receipts.then_some(WorkClass::Submit);
+        let class = self.has_receipts.then_some(WorkClass::Completion);
         let _ = attach_receipts(state, caller, answers, class).await;
-        if !self.has_receipts {
+        let is_complete =
+            |answer: &Answer| answer.result.transfer.is_none() && answer.result.status != Expired;
+        if !self.has_receipts || answers.iter().all(is_complete) {
             return Vec::new();
         }
         for (index, transfer) in iter_transfers(candidates) {
@@ -224,15 +229,5 @@ impl Submission<'_> {
         );
         let _ = attach_absences(state, caller, answers, &claims).await;
         Vec::new()
-    }
-}
-
-/// Returns the bytes of `candidate` that are not part of the request's body.
-fn count_copied_bytes(candidate: &Candidate) -> usize {
-    match candidate {
-        // Decoding gives each transfer of a bundle its own path.
-        Ok(transfer) if transfer.as_ref().get_bundle().is_some() => transfer.as_bytes().len(),
-        Ok(_) => 0,
-        Err(malformed) => malformed.reason.len(),
     }
 }

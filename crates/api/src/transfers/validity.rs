@@ -3,25 +3,25 @@
 use std::collections::BTreeMap;
 
 use delmora_execution::{decide_transfer, may_repeat_post_dated_id};
-use delmora_types::{ChainState, Header, MemberId, Outcome, Transfer, TransferKey, TransferRef};
+use delmora_types::{ChainState, Header, MemberId, Outcome, TransferKey, TransferRef};
 
-use super::candidate::{Admission, Candidate};
+use super::candidate::Admission;
 
-pub(super) fn check_candidate<'a>(
+/// The most that a bundle's signature and path add to a body.
+const MAX_BUNDLE_PATH_BYTES: usize = 512;
+
+pub(super) fn check_transfer(
     tip: &ChainState,
     now_ms: u64,
     post_dated_times_ms: &BTreeMap<MemberId, u64>,
-    candidate: &'a Candidate,
-) -> Result<&'a Transfer, Admission> {
-    let checked = (candidate.as_ref())
-        .map_err(|malformed| Admission::Malformed(Box::new(malformed.clone())))?;
-    let (transfer, byte_size) = (checked.as_ref(), checked.as_bytes().len());
+    transfer: TransferRef<'_>,
+) -> Result<(), Admission> {
     let key = transfer.get_key();
     if !tip.get_configuration().can_decode(transfer) {
         let reason = "invalid currency: a marker needs protocol version 4, which is not in force";
         return Err(Admission::Refused(key, reason.into()));
     }
-    check_configuration(tip, transfer, byte_size)
+    check_configuration(tip, transfer)
         .map_err(|reason| Admission::refuse_by_configuration(tip, key, reason))?;
     let window_ms = (tip.get_configuration().get_parameters()).get_deduplication_window_ms();
     let Some(deadline_ms) = transfer.get_deadline_ms(window_ms) else {
@@ -44,7 +44,7 @@ pub(super) fn check_candidate<'a>(
             Err(Admission::Ineligible(key, Outcome::Unmigrated))
         }
         // An expired transfer can still enter a slot that has started.
-        _ => Ok(checked),
+        _ => Ok(()),
     }
 }
 
@@ -78,11 +78,7 @@ fn describe_early_transfer(
     )
 }
 
-fn check_configuration(
-    tip: &ChainState,
-    transfer: TransferRef<'_>,
-    byte_size: usize,
-) -> Result<(), String> {
+fn check_configuration(tip: &ChainState, transfer: TransferRef<'_>) -> Result<(), String> {
     let configuration = tip.get_configuration();
     let find_member = |field, member| {
         (configuration.find_member(member))
@@ -97,7 +93,9 @@ fn check_configuration(
         ));
     }
     let max_bytes = configuration.get_parameters().max_block_bytes - Header::BYTE_SIZE;
-    if byte_size > max_bytes {
+    if transfer.as_bytes().len() + MAX_BUNDLE_PATH_BYTES > max_bytes
+        && transfer.to_transfer().as_bytes().len() > max_bytes
+    {
         return Err(format!(
             "invalid transfer: a block holds at most {max_bytes} bytes"
         ));

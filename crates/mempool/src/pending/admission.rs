@@ -8,7 +8,7 @@ use delmora_types::{ChainState, Marker, TransferRef, WireItem};
 use super::rules::is_outdated;
 use super::run::{PendingRun, Placement, Placements};
 use super::shard::Shard;
-use super::table::PendingTable;
+use super::table::{PendingTable, count_window_bytes};
 use crate::{Overload, Run, Selection};
 
 /// Bounds the linear search among pending transfers that have one key and different bodies. Cancel
@@ -89,28 +89,10 @@ impl<W> PendingTable<W> {
 
     /// Places those `candidates` of the unverified `run` that need no signature check: exact copies of
     /// pending transfers, and transfers that must not be queued. Returns the others too. It changes nothing.
-    pub fn screen_run(
-        &self,
-        run: &Run,
-        candidates: Selection,
-        tip: &ChainState,
-        clock_ms: u64,
-    ) -> (Vec<Placement<W>>, Selection) {
+    pub fn screen_run(&self, run: &Run, candidates: Selection) -> (Vec<Placement<W>>, Selection) {
         let member = run.get_member();
-        let (free_bytes, min_remaining_ms) = {
-            let mut quota = self.quota.lock();
-            (
-                quota.get_free_bytes(member),
-                quota.get_min_remaining_ms(member),
-            )
-        };
-        let is_timely = |index| {
-            let deadline_ms = tip.find_end_ms(&run.get_transfer(index).into());
-            let deadline_ms = deadline_ms.unwrap_or(0);
-            // An expired transfer will not be queued, and its client needs the proof of its expiry.
-            deadline_ms < tip.get_next_start_ms()
-                || min_remaining_ms <= deadline_ms.saturating_sub(clock_ms)
-        };
+        let free_bytes = self.quota.lock().get_free_bytes(member);
+        let is_window_full = self.windows.lock().get_state(member).get_free_bytes() == 0;
         let (mut placements, mut unverified) = (Placements(Vec::new()), Selection::default());
         let mut new = Selection::default();
         let shard = self.lock_shard(member);
@@ -126,8 +108,8 @@ impl<W> PendingTable<W> {
                 KeyState::Others(MAX_BODIES_PER_KEY..) => {
                     placements.push_refusal(index, Overload::Bytes)
                 }
-                KeyState::Others(_) if min_remaining_ms > 0 && !is_timely(index) => {
-                    placements.push_refusal(index, Overload::Deadline)
+                KeyState::Others(_) if is_window_full => {
+                    placements.push_refusal(index, Overload::Window)
                 }
                 KeyState::Others(_) => new.insert(index),
             }
@@ -167,6 +149,7 @@ impl<W> PendingTable<W> {
         let inserted = (!new.is_empty()).then(|| {
             let run = self.charge_run(&run.extract_selection(new));
             let (unresolved, waiter) = (run.select_all(), create_waiter(&run));
+            self.windows.lock().add_bytes(member, run.as_bytes().len());
             shard.insert_run(run, unresolved, tip, monotonic_ms, waiter)
         });
         drop(shard);
@@ -205,6 +188,9 @@ impl<W> PendingTable<W> {
                 .is_none_or(|validity_ms| *validity_ms.start() <= clock_ms)
         });
         let mut shard = self.lock_shard(run.get_member());
+        for indexes in unresolved.iter_ranges() {
+            (self.windows.lock()).add_bytes(run.get_member(), count_window_bytes(&run, &indexes));
+        }
         let pending = (!unresolved.is_empty())
             .then(|| shard.insert_run(run, unresolved, tip, monotonic_ms, waiter))?;
         // The recovery cannot filter them while the index has a gap.

@@ -4,14 +4,15 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use delmora_types::{ChainState, Configuration, FinalizedBlock, IndexEntry};
+use delmora_types::{ChainState, Configuration, FinalizedBlock, IndexEntry, MemberId};
 use parking_lot::MutexGuard;
 
 use super::rules::{is_answered_by_entry, is_decided_by_outcome, is_outdated};
 use super::run::{PendingRun, Resolution, Verdict};
 use super::shard::Shard;
-use super::table::{PendingTable, SHARD_COUNT, get_shard_index};
+use super::table::{PendingTable, SHARD_COUNT, count_window_bytes, get_shard_index};
 use crate::Run;
+use crate::window::BlockTiming;
 
 impl<W> PendingTable<W> {
     /// Resolves the transfers of `pending` that need no block. `lookups` has the index entry of each
@@ -46,7 +47,15 @@ impl<W> PendingTable<W> {
     ) -> Vec<Resolution<W>> {
         let mut resolutions = Vec::new();
         (self.lock_shard(pending.run.get_member())).resolve_run(pending, decide, &mut resolutions);
+        self.release_windows(&resolutions);
         resolutions
+    }
+
+    /// Removes from their windows the transfers of `resolutions`, which no block has decided.
+    fn release_windows(&self, resolutions: &[Resolution<W>]) {
+        for (member, byte_count) in resolutions.iter().map(measure_resolution) {
+            self.windows.lock().remove_bytes(member, byte_count);
+        }
     }
 
     /// Returns the unresolved transfers of `pending`, for the core. If that is a copy, the quota counts it too.
@@ -69,6 +78,7 @@ impl<W> PendingTable<W> {
         &self,
         finalized: &FinalizedBlock,
         tip: &ChainState,
+        clock_ms: u64,
         monotonic_ms: u64,
         publish: impl FnOnce(u64),
     ) -> Vec<Resolution<W>> {
@@ -80,29 +90,30 @@ impl<W> PendingTable<W> {
         }
         let admitted_ms = resolutions.iter().map(|item| item.run.admitted_ms).min();
         publish(admitted_ms.map_or(0, |admitted_ms| monotonic_ms.saturating_sub(admitted_ms)));
-        let mut quota = self.quota.lock();
-        quota.record_block(monotonic_ms);
-        quota.member_count = tip.get_configuration().get_members().len();
-        for Resolution { run, indexes, .. } in &resolutions {
-            let run = &run.run;
-            let byte_count = run.get_pending_size() * indexes.len() / run.get_transfer_count();
-            quota.record_finalized(run.get_member(), byte_count);
-        }
-        drop(quota);
+        let configuration = tip.get_configuration();
+        self.quota.lock().member_count = configuration.get_members().len();
+        let timing = BlockTiming {
+            slot: finalized.link.slot,
+            slot_interval_ms: configuration.get_parameters().slot_interval_ms,
+            latency_ms: clock_ms.saturating_sub(finalized.block.get_header().timestamp_ms),
+            monotonic_ms,
+        };
+        let decided_bytes = Vec::from_iter(resolutions.iter().map(measure_resolution));
+        self.windows.lock().record_block(&timing, &decided_bytes);
         // After a state sync, the change may be as old as the previous block.
         let change_ms = (self.next_start_ms).swap(tip.get_next_start_ms(), Ordering::Relaxed);
         for (mut shard, old_count) in shards.into_iter().zip(old_counts) {
             shard.resolve_past_deadline(tip.get_next_start_ms(), &mut resolutions);
-            change_configuration(
-                &mut shard,
-                tip.get_configuration(),
-                change_ms,
-                &mut resolutions,
-            );
+            change_configuration(&mut shard, configuration, change_ms, &mut resolutions);
             shard.release_spare_memory(old_count);
         }
+        self.release_windows(&resolutions[decided_bytes.len()..]);
         resolutions
     }
+}
+
+fn measure_resolution<W>(Resolution { run, indexes, .. }: &Resolution<W>) -> (MemberId, usize) {
+    (run.run.get_member(), count_window_bytes(&run.run, indexes))
 }
 
 /// A use of a key decides all its bodies. In version 3, one that outlives the key's index entry stays

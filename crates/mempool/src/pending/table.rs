@@ -1,17 +1,32 @@
-//! The shards and the quota of the table.
+//! The shards, the windows and the quota of the table.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use delmora_types::{ChainState, MemberId, TransferKey};
+use delmora_types::{ChainState, MemberId, Transfer, TransferKey};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::run::PendingRun;
 use super::shard::Shard;
 use crate::quota::Quota;
-use crate::{PendingLimits, Run};
+use crate::window::Windows;
+use crate::{PendingLimits, Run, WindowState};
 
 pub(super) const SHARD_COUNT: usize = 16;
+
+/// The memory that a run of ordinary transfers takes for each of its wire bytes.
+const MEMORY_PER_WIRE_BYTE: usize = 2;
+/// The memory of the smallest run.
+const MIN_PENDING_BYTES: usize =
+    Run::OVERHEAD_BYTES + Run::TRANSFER_OVERHEAD_BYTES + Transfer::MIN_BYTE_SIZE;
+
+/// Returns the part of the wire bytes of `run` that a window counts for `indexes`. The parts of a run
+/// add up to its size.
+pub(super) fn count_window_bytes(run: &Run, indexes: &Range<usize>) -> usize {
+    let get_offset = |index| run.as_bytes().len() * index / run.get_transfer_count();
+    get_offset(indexes.end) - get_offset(indexes.start)
+}
 
 pub(super) fn get_shard_index(member: MemberId) -> usize {
     member.0 as usize % SHARD_COUNT
@@ -27,6 +42,8 @@ pub struct PendingTable<W> {
     pub(super) shards: [Mutex<Shard<W>>; SHARD_COUNT],
     /// It is locked once for each run, and never before a shard.
     pub(super) quota: Mutex<Quota>,
+    /// Like `quota`. It counts the wire bytes of the unresolved transfers.
+    pub(super) windows: Mutex<Windows>,
     total_bytes: Arc<AtomicUsize>,
     /// The start of the slot after the last resolved block.
     pub(super) next_start_ms: AtomicU64,
@@ -41,6 +58,7 @@ impl<W> PendingTable<W> {
             shards: std::array::from_fn(|_| Mutex::new(Shard::new(configuration))),
             total_bytes: quota.total_bytes.clone(),
             quota: Mutex::new(quota),
+            windows: Mutex::default(),
             next_start_ms: tip.get_next_start_ms().into(),
         }
     }
@@ -70,9 +88,31 @@ impl<W> PendingTable<W> {
         }
     }
 
-    /// Returns whether `member` has enough pending transfers to stay busy during a `Retry-After`.
-    pub fn is_backlogged(&self, member: MemberId) -> bool {
-        self.quota.lock().is_backlogged(member)
+    /// Returns the window of `member`, within what its quota has free.
+    pub fn get_window(&self, member: MemberId) -> WindowState {
+        let free_bytes = self.quota.lock().get_free_bytes(member);
+        let mut state = self.windows.lock().get_state(member);
+        let max_bytes = state.undecided_bytes + free_bytes / MEMORY_PER_WIRE_BYTE;
+        state.window_bytes = state.window_bytes.min(max_bytes);
+        state
+    }
+
+    /// Returns the wire bytes after which further new runs of `member` are refused, so that they need
+    /// no decoding. The quota counts only once it is full, since invalid transfers take none of it.
+    pub fn get_admissible_bytes(&self, member: MemberId) -> usize {
+        if self.quota.lock().get_free_bytes(member) < MIN_PENDING_BYTES {
+            return 0;
+        }
+        self.windows.lock().get_state(member).get_free_bytes()
+    }
+
+    /// Returns whether a transfer with one of `keys` is unresolved.
+    pub fn contains_any_key(&self, keys: &[TransferKey]) -> bool {
+        let mut groups = keys.chunk_by(|left, right| left.debtor_member == right.debtor_member);
+        groups.any(|keys| {
+            let shard = self.lock_shard(keys[0].debtor_member);
+            (keys.iter()).any(|key| shard.iter_entries(*key).next().is_some())
+        })
     }
 
     /// Returns the bytes that the quota of `member` counts.

@@ -64,9 +64,8 @@ impl Fixture {
 
     /// Also returns the number of transfers to verify.
     fn screen_run(&self, transfers: &[Transfer]) -> (Vec<(Range<usize>, Target)>, usize) {
-        let (run, tip) = (to_run(transfers), &self.chain.ledger.state);
-        let (placements, unverified) =
-            (self.table).screen_run(&run, run.select_all(), tip, GENESIS_TIME_MS);
+        let run = to_run(transfers);
+        let (placements, unverified) = self.table.screen_run(&run, run.select_all());
         (describe_placements(placements), unverified.count())
     }
 
@@ -77,7 +76,7 @@ impl Fixture {
     fn finalize_block(&mut self, batches: &[&[Transfer]]) -> Vec<(char, Range<usize>, Verdict)> {
         let finalized = self.chain.append_block(batches);
         let tip = &self.chain.ledger.state;
-        describe_resolutions(self.table.resolve_block(&finalized, tip, 0, drop))
+        describe_resolutions(self.table.resolve_block(&finalized, tip, 0, 0, drop))
     }
 }
 

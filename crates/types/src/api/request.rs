@@ -1,12 +1,16 @@
 //! Request bodies.
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::bundle::RunHead;
 use crate::error::ensure;
-use crate::{AbsenceClaim, Error, MemberId, Result, Transfer, TransferKey, bundle, codec};
+use crate::transfer::split_body;
+use crate::{
+    AbsenceClaim, Error, MemberId, Result, Transfer, TransferKey, TransferRef, WireItem, bundle,
+    codec,
+};
 
 /// The body of `POST /v1/transfers`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -32,30 +36,40 @@ impl SubmitRequest {
         bundle::encode_transfers(&self.transfers)
     }
 
-    /// Moves one single transfer, or the transfers of one run, from the front of a binary request
-    /// to `elements`.
-    ///
-    /// A malformed single transfer is skipped by its length prefixes. An error means that `input`
-    /// ends inside the transfer, or that the run is malformed.
-    pub fn decode_next(
-        input: &mut Bytes,
-        elements: &mut Vec<Result<Transfer, MalformedTransfer>>,
-    ) -> Result<()> {
+    /// Removes the single transfer at the front of a binary request, which has failed to decode with
+    /// `error`, by its length prefixes. Fails if `input` ends inside it, or starts with a run.
+    pub fn skip_malformed(input: &mut &[u8], error: Error) -> Result<MalformedTransfer> {
         if bundle::is_run(input) {
-            return Transfer::decode_item(input, |transfer| elements.push(Ok(transfer)));
+            return Err(error);
         }
         let byte_size = Transfer::measure_prefix(input).ok_or_else(|| {
             let reason = format!("the last {} bytes are an incomplete transfer", input.len());
             Error::reject_field("transfers", reason)
         })?;
-        let bytes = input.split_to(byte_size);
-        let key = TransferKey::deserialize_reader(&mut &bytes[..]).ok();
-        elements.push(Transfer::decode(bytes).map_err(|error| MalformedTransfer {
+        let key = TransferKey::deserialize_reader(&mut { *input }).ok();
+        *input = &input[byte_size..];
+        Ok(MalformedTransfer {
             debtor_member: key.map(|key| key.debtor_member),
             id: key.map(|key| Uuid::from_bytes(key.id)),
             reason: error.to_string(),
-        }));
-        Ok(())
+        })
+    }
+
+    /// Removes the single transfer or the run at the front of a binary request, and returns its keys.
+    /// It hashes nothing, so a run's multiproof is not checked.
+    pub fn skip_item(input: &mut &[u8]) -> Result<Vec<TransferKey>> {
+        let item = WireItem::measure_prefix(input)?;
+        let (bytes, rest) = input.split_at(item.byte_size);
+        *input = rest;
+        if !item.is_run {
+            return Ok(vec![item.first_key]);
+        }
+        let mut bodies = &bytes[RunHead(bytes).get_bodies_offset()..];
+        let read_key = |_| {
+            let (bytes, membership) = (split_body(&mut bodies)?, None);
+            Ok(TransferRef { bytes, membership }.get_key())
+        };
+        RunHead(bytes).iter_indexes().map(read_key).collect()
     }
 }
 

@@ -9,11 +9,11 @@ use crate::bundle::SignatureReader;
 use crate::merkle::{MerkleTree, TreeKind, hash_batch_leaf};
 use crate::multiproof::PartialTree;
 use crate::outcomes::OutcomeTree;
-use crate::{Block, FinalizedBlock};
+use crate::{Block, FinalizedBlock, TransferRef};
 
 /// Builds receipts for one block. The tree of a batch is hashed once, on first use.
-pub struct ReceiptBuilder<'a> {
-    block: &'a Block,
+pub struct ReceiptBuilder {
+    block: Block,
     outcome_tree: OutcomeTree,
     /// The block index that follows each batch's last transfer.
     batch_ends: Vec<usize>,
@@ -21,9 +21,9 @@ pub struct ReceiptBuilder<'a> {
     transfer_trees: Vec<OnceLock<MerkleTree>>,
 }
 
-impl<'a> ReceiptBuilder<'a> {
+impl ReceiptBuilder {
     /// Hashes the trees of batches and outcomes.
-    pub fn new(finalized: &'a FinalizedBlock) -> Self {
+    pub fn new(finalized: &FinalizedBlock) -> Self {
         let block = &finalized.block;
         let batch_ends = block.get_batches().iter().scan(0, |end, batch| {
             *end += batch.get_transfer_count();
@@ -36,7 +36,7 @@ impl<'a> ReceiptBuilder<'a> {
             .map(hash_batch_leaf)
             .collect();
         Self {
-            block,
+            block: block.clone(),
             outcome_tree: OutcomeTree::new(block, &finalized.outcomes),
             batch_ends: batch_ends.collect(),
             batch_tree: MerkleTree::new(TreeKind::Batches, leaves),
@@ -46,6 +46,13 @@ impl<'a> ReceiptBuilder<'a> {
                 .map(|_| OnceLock::new())
                 .collect(),
         }
+    }
+
+    /// Returns the transfer at `index` of [`Block::iter_transfers`], if any.
+    pub fn get_transfer(&self, index: usize) -> Option<TransferRef<'_>> {
+        let batch_index = self.batch_ends.partition_point(|end| *end <= index);
+        let batch = self.block.get_batches().get(batch_index)?;
+        batch.get_transfer(index + batch.get_transfer_count() - self.batch_ends[batch_index])
     }
 
     /// Returns the paths of the transfer at `index` of [`Block::iter_transfers`], if any.

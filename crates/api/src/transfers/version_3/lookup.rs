@@ -1,5 +1,6 @@
 //! The results of lookups by key. An applied transfer is never `unknown` or `expired` (R7).
 
+use delmora_mempool::can_be_second_use;
 use delmora_types::api::TransferResult;
 use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Pending, Unknown};
 use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry};
@@ -10,10 +11,10 @@ use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::state::State;
 use crate::transfers::absences::{attach_absences, attach_optional_absences};
-use crate::transfers::answer::{Answer, can_be_second_use};
-use crate::transfers::pending_transfer::PERSISTENCE_TIMEOUT;
+use crate::transfers::answer::Answer;
 use crate::transfers::receipts::attach_receipts;
 use crate::transfers::search::{search_history, search_index};
+use crate::transfers::waiter::PERSISTENCE_TIMEOUT;
 
 /// Returns one result for each of `claims`, whose expiry can be [`AbsenceClaim::UNKNOWN_EXPIRY`].
 pub(in crate::transfers) async fn look_up_claims(

@@ -1,0 +1,130 @@
+//! The steps of admission that precede the signature check. They change nothing.
+
+use std::collections::BTreeMap;
+
+use delmora_mempool::{Decision, Overload, PendingTable, Placement, Run, Selection};
+use delmora_types::{ChainState, MemberId, TransferRef};
+
+use super::candidate::{Admission, Candidate};
+use super::validity::check_transfer;
+use super::waiter::Waiter;
+use crate::backend::ChainReader;
+use crate::chain::Chain;
+
+/// A candidate on its way through admission.
+pub(super) struct ScreenedCandidate<'a> {
+    /// Each with the index of its first element, in any order.
+    pub admissions: Vec<(usize, Admission)>,
+    /// The run, if it has transfers that await their signature check.
+    pub unverified: Option<(&'a Run, Selection)>,
+}
+
+impl<'a> ScreenedCandidate<'a> {
+    pub fn add_placements(&mut self, run: &Run, placements: Vec<Placement<Waiter>>) {
+        self.admissions
+            .extend(placements.into_iter().map(|placement| {
+                let first_index = placement.indexes.start;
+                (first_index, Admission::from_placement(run, placement))
+            }));
+    }
+
+    /// Iterates over the transfers whose signatures stand for all the unverified ones, with the indexes
+    /// that each stands for.
+    pub fn iter_signatures(&self) -> impl Iterator<Item = (TransferRef<'a>, Selection)> + use<'a> {
+        self.unverified.into_iter().flat_map(|(run, selection)| {
+            let is_bundle = run.get_transfer(0).get_bundle().is_some();
+            let indexes = selection
+                .iter()
+                .take(if is_bundle { 1 } else { usize::MAX });
+            indexes.map(move |index| match is_bundle {
+                true => (run.get_transfer(index), selection),
+                false => (run.get_transfer(index), Selection::from_iter([index])),
+            })
+        })
+    }
+
+    /// Returns the admissions in the order of their elements.
+    pub fn into_admissions(mut self) -> impl Iterator<Item = Admission> {
+        self.admissions.sort_unstable_by_key(|(index, _)| *index);
+        self.admissions.into_iter().map(|(_, admission)| admission)
+    }
+}
+
+/// What all candidates of one job are checked against.
+pub(super) struct Screener<'a> {
+    pub table: &'a PendingTable<Waiter>,
+    pub chain: &'a Chain,
+    pub reader: &'a dyn ChainReader,
+    pub tip: &'a ChainState,
+    pub now_ms: u64,
+    pub post_dated_times_ms: BTreeMap<MemberId, u64>,
+}
+
+impl Screener<'_> {
+    /// With `is_late`, the transfers that would need a signature check are refused.
+    pub fn screen_candidate<'a>(
+        &self,
+        candidate: &'a Candidate,
+        is_late: bool,
+    ) -> ScreenedCandidate<'a> {
+        let mut screened = ScreenedCandidate {
+            admissions: Vec::with_capacity(1),
+            unverified: None,
+        };
+        let run = match candidate.decide_early() {
+            Ok(admission) => {
+                screened.admissions.push((0, admission));
+                return screened;
+            }
+            Err(run) => run,
+        };
+        let finalized = self.find_finalized_copies(run, &mut screened.admissions);
+        let valid = (run.select_all() - finalized).filter(|index| {
+            let transfer = run.get_transfer(index);
+            check_transfer(self.tip, self.now_ms, &self.post_dated_times_ms, transfer)
+                .map_err(|refusal| screened.admissions.push((index, refusal)))
+                .is_ok()
+        });
+        let (mut placements, unverified) = self.table.screen_run(run, valid);
+        if is_late {
+            placements.extend(unverified.iter_ranges().map(|indexes| Placement {
+                indexes,
+                decision: Decision::Refused(Overload::Verification),
+            }));
+        } else if !unverified.is_empty() {
+            screened.unverified = Some((run, unverified));
+        }
+        screened.add_placements(run, placements);
+        screened
+    }
+
+    /// Answers the exact copies of transfers in the cached block that holds the first of `run`, and
+    /// returns their indexes. That block's validators have checked their signatures.
+    fn find_finalized_copies(
+        &self,
+        run: &Run,
+        admissions: &mut Vec<(usize, Admission)>,
+    ) -> Selection {
+        let entries = (self.reader).find_cached_entries(&[run.get_transfer(0).get_key()]);
+        let slot = entries
+            .and_then(|entries| entries[0])
+            .map(|entry| entry.slot);
+        let Some(recent) = slot.and_then(|slot| self.chain.get_recent_block(slot)) else {
+            return Selection::default();
+        };
+        let (receipts, mut block_indexes) = (recent.get_receipts(), Vec::new());
+        let found = run.select_all().filter(|index| {
+            let block_index = receipts.find_applied_copy(run.get_transfer(index));
+            block_indexes.extend(block_index);
+            block_index.is_some()
+        });
+        let mut all_paths = receipts.build_all_paths(&block_indexes).into_iter();
+        admissions.extend(found.iter_ranges().map(|indexes| {
+            let keys = (indexes.clone()).map(|index| run.get_transfer(index).get_key());
+            let transfers = keys.zip(&mut all_paths).collect();
+            let admission = Admission::Finalized(recent.block.link.slot, transfers);
+            (indexes.start, admission)
+        }));
+        found
+    }
+}
