@@ -115,7 +115,7 @@ impl HealthReporter for HaltedBackend {
 impl Submitter for HaltedBackend {
     fn submit_transfers(
         &self,
-        _: Vec<Transfer>,
+        _: Vec<delmora_mempool::Run>,
         _: &delmora_types::Configuration,
         persisted: oneshot::Sender<()>,
     ) {

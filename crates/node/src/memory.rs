@@ -1,6 +1,6 @@
 //! The bounds on a validator's memory, from the limits that its components enforce.
 
-use delmora_api::{CACHED_BLOCK_BYTES, Limits, SKIPPED_REPEAT_BYTES};
+use delmora_api::{Limits, SKIPPED_REPEAT_BYTES};
 use delmora_core::{
     MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES, get_max_pool_bytes,
 };
@@ -26,7 +26,7 @@ pub(crate) fn list_memory_budgets(
         ),
         (
             "pending transfers and cached blocks",
-            limits.max_pending_bytes + CACHED_BLOCK_BYTES + SKIPPED_REPEAT_BYTES,
+            limits.max_pending_bytes + limits.get_cached_block_bytes() + SKIPPED_REPEAT_BYTES,
         ),
         ("batch pool", get_max_pool_bytes(max_block_bytes)),
         ("index", options.index.get_max_memory_bytes()),

@@ -1,11 +1,12 @@
 //! Quotas, retries, durability and races with finalization.
 
 use std::collections::HashSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use delmora_api::Limits;
 use delmora_types::api::TransferStatus::{
-    Conflict, Expired, Overloaded, Pending, Rejected, Unknown,
+    Conflict, Finalized, Overloaded, Pending, Rejected, Unknown,
 };
 use delmora_types::{Signature, Transfer, TransferBody, View};
 
@@ -13,7 +14,7 @@ use crate::fixture::*;
 
 fn limit_member_to(transfer_count: usize) -> Limits {
     Limits {
-        max_member_pending_bytes: PENDING_BYTES * transfer_count,
+        max_member_pending_bytes: get_run_bytes(transfer_count),
         ..Limits::default()
     }
 }
@@ -53,30 +54,35 @@ async fn a_full_quota_refuses_before_verification_and_spares_other_members() {
     let results = fixture.submit_now(&transfers[..3]).await;
     assert_eq!(get_statuses(&results), [Pending, Pending, Overloaded]);
     let verified_count = fixture.get_verified_count();
-    let results = fixture.submit_now(&transfers[2..]).await;
-    assert_eq!(get_statuses(&results), [Overloaded; 998]);
+    fixture.expect_full_window(&transfers[2..]).await;
+    let results = fixture.submit_now(&transfers[1..4]).await;
+    assert_eq!(get_statuses(&results), [Pending, Overloaded, Overloaded]);
     assert_eq!(fixture.get_verified_count(), verified_count);
     let other_member = fixture.sign_transfers(1, [0]);
     assert_eq!(fixture.submit_now(&other_member).await[0].status, Pending);
 
-    fixture.finalize_block(&transfers[..1]);
-    let results = fixture.submit_now(&transfers[1..4]).await;
+    fixture.finalize_block(&transfers[..2]);
+    let results = fixture.submit_now(&transfers[2..5]).await;
     assert_eq!(get_statuses(&results), [Pending, Pending, Overloaded]);
     let metrics = fixture.get_path("/metrics").await.text().await.unwrap();
     assert!(
         metrics.contains(&format!(
             "delmora_api_pending_bytes {}\n",
-            3 * PENDING_BYTES
+            get_run_bytes(2) + PENDING_BYTES
         )),
         "{metrics}"
     );
-    assert!(metrics.contains("delmora_api_transfer_results_total{status=\"overloaded\"} 1000\n"));
+    assert!(metrics.contains("delmora_api_transfer_results_total{status=\"overloaded\"} 1002\n"));
 }
 
 #[tokio::test]
 async fn forged_transfers_use_no_quota_and_do_not_fail_their_neighbours() {
     for forged_count in [3, 600] {
-        let fixture = Fixture::start_with_limits(limit_member_to(2)).await;
+        let limits = Limits {
+            max_member_pending_bytes: 2 * PENDING_BYTES,
+            ..Limits::default()
+        };
+        let fixture = Fixture::start_with_limits(limits).await;
         let valid = fixture.sign_transfers(0, [0, 1]);
         let mut transfers: Vec<_> = (0..forged_count).map(|id| forge_transfer(0, id)).collect();
         transfers.insert(1, valid[0].clone());
@@ -166,8 +172,13 @@ async fn submissions_that_race_with_finalization_all_get_the_right_slot() {
         }
     }
     // Only the submissions that reached the backend after their block are still charged.
-    let held = fixture.backend.ledger.lock().held.clone();
-    let expected_bytes = (held.len() * PENDING_BYTES) as u64;
+    let (held, mut runs): (Vec<_>, Vec<_>) =
+        (fixture.backend.ledger.lock().held.iter().cloned()).unzip();
+    runs.dedup();
+    let expected_bytes = runs
+        .into_iter()
+        .map(|run| run.get_pending_size() as u64)
+        .sum();
     assert_eq!(fixture.get_metric("pending_bytes"), Some(expected_bytes));
     // The core seals those, and releases them when a block skips them.
     fixture.finalize_block(&held);
@@ -197,8 +208,7 @@ async fn restored_transfers_are_pending_and_charged_even_without_an_index() {
     let fixture = Fixture::start_with_limits(limit_member_to(1)).await;
     let transfers = fixture.sign_transfers(0, 0..4);
     fixture.backend.ledger.lock().is_index_corrupt = true;
-    fixture.backend.ledger.lock().held = transfers[1..3].to_vec();
-    fixture.api.restore_pending(&transfers[1..3]);
+    fixture.restore_transfers(&transfers[1..3]);
     fixture.backend.ledger.lock().is_index_corrupt = false;
     assert_eq!(
         fixture.look_up_transfer(&transfers[1]).await.status,
@@ -222,10 +232,7 @@ async fn a_resolved_transfer_stays_charged_until_the_backend_releases_it() {
         ..build_body(0, 0)
     })]);
     assert_eq!(waiting.await.unwrap()[0].status, Conflict);
-    assert_eq!(
-        fixture.submit_now(&transfers[1..]).await[0].status,
-        Overloaded
-    );
+    fixture.expect_full_window(&transfers[1..]).await;
     fixture.finalize_block(&transfers[..1]);
     assert_eq!(fixture.submit_now(&transfers[1..]).await[0].status, Pending);
 }
@@ -243,52 +250,23 @@ async fn a_transfer_that_the_index_answers_is_released_at_once() {
 }
 
 #[tokio::test]
-async fn a_backlog_refuses_close_deadlines_before_verification_with_a_retry_after() {
+async fn a_resend_of_recently_finalized_transfers_is_neither_verified_nor_read_from_the_archive() {
     let fixture = Fixture::start().await;
-    let sign_transfer = |id| {
-        fixture.sign_body(&TransferBody {
-            expires_at_ms: GENESIS_TIME_MS + 100_000,
-            ..build_body(0, id)
-        })
-    };
-    let transfers = Vec::from_iter((0..1100).map(sign_transfer));
-    fixture.finalize_block(&[]);
-    assert_eq!(
-        get_statuses(&fixture.submit_now(&transfers[..1000]).await),
-        [Pending; 1000]
-    );
-    for finalized in transfers[..2].chunks(1) {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        fixture.finalize_block(finalized);
+    fixture.backend.ledger.lock().is_index_cached = true;
+    let mut transfers = fixture.sign_transfers(0, 0..120);
+    fixture.finalize_block(&transfers);
+    transfers.swap(3, 70);
+    let results = fixture.submit_now(&transfers).await;
+    let read_count = fixture.backend.block_read_count.load(Ordering::Relaxed);
+    assert_eq!((fixture.get_verified_count(), read_count), (0, 0));
+    for (result, transfer) in results.iter().zip(&transfers) {
+        fixture.assert_finalized(result, transfer, 1);
     }
-    let verified_count = fixture.get_verified_count();
-    let body = encode_submission(&transfers[900..]);
-    let response = fixture
-        .post_binary("/v1/transfers?timeout_ms=0", body)
-        .await;
-    assert_eq!(response.headers()["retry-after"], "1");
-    let statuses = get_statuses(&decode_results(response).await);
-    assert_eq!(statuses, [[Pending; 100], [Overloaded; 100]].concat());
-    assert_eq!(fixture.get_verified_count(), verified_count);
-
-    let expired = fixture.sign_body(&TransferBody {
-        expires_at_ms: 1,
-        ..build_body(0, 2000)
-    });
-    let others = [fixture.sign_transfers(1, [0]).remove(0), expired];
-    let response = fixture
-        .post_binary("/v1/transfers?timeout_ms=0", encode_submission(&others))
-        .await;
-    assert!(!response.headers().contains_key("retry-after"));
+    let new = fixture.sign_transfers(0, [200]).remove(0);
+    let mixed = [transfers[0].clone(), forge_transfer(0, 1), new];
     assert_eq!(
-        get_statuses(&decode_results(response).await),
-        [Pending, Expired]
-    );
-
-    fixture.finalize_block(&transfers[2..1000]);
-    assert_eq!(
-        get_statuses(&fixture.submit_now(&transfers[1000..]).await),
-        [Pending; 100]
+        get_statuses(&fixture.submit_now(&mixed).await),
+        [Finalized, Rejected, Pending]
     );
 }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_execution::MemoryLedger;
+use delmora_mempool::Run;
 use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -40,8 +41,10 @@ pub struct Ledger {
     pub assertions: Vec<Assertion>,
     pub checkpoint: Option<Checkpoint>,
     pub submitted: Vec<Transfer>,
-    /// The submitted transfers whose quota is not released.
-    pub held: Vec<Transfer>,
+    /// The undecided transfers, each with its run, whose quota lasts until it is dropped.
+    pub held: Vec<(Transfer, Run)>,
+    /// Whether the index answers `find_cached_entries`.
+    pub is_index_cached: bool,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub records: Vec<GovernanceRecord>,
@@ -58,6 +61,14 @@ pub struct Ledger {
     pub peers: Vec<PeerStatus>,
     pub seal_times_ms: Vec<u64>,
     pub registry: Registry,
+}
+
+impl Ledger {
+    pub fn hold_runs(&mut self, runs: &[Run]) {
+        for run in runs {
+            (self.held).extend(run.iter().map(|item| (item.to_transfer(), run.clone())));
+        }
+    }
 }
 
 pub struct MemoryBackend {
@@ -132,6 +143,11 @@ impl ChainReader for MemoryBackend {
 
     fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
         self.executor.lock().get_post_dated_times_ms()
+    }
+
+    fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
+        let is_index_cached = self.ledger.lock().is_index_cached;
+        is_index_cached.then(|| self.look_up_transfers(keys).ok())?
     }
 
     fn can_answer_from_live_tables(&self, queries: &[HistoryQuery]) -> bool {
@@ -288,15 +304,11 @@ impl HealthReporter for MemoryBackend {
 }
 
 impl Submitter for MemoryBackend {
-    fn submit_transfers(
-        &self,
-        transfers: Vec<Transfer>,
-        _: &Configuration,
-        persisted: oneshot::Sender<()>,
-    ) {
+    fn submit_transfers(&self, runs: Vec<Run>, _: &Configuration, persisted: oneshot::Sender<()>) {
         let mut ledger = self.ledger.lock();
-        ledger.held.extend(transfers.iter().cloned());
-        ledger.submitted.extend(transfers);
+        ledger.hold_runs(&runs);
+        let transfers = runs.iter().flat_map(Run::iter);
+        (ledger.submitted).extend(transfers.map(TransferRef::to_transfer));
         match &mut ledger.deferred_writes {
             Some(writes) => writes.push(persisted),
             None => drop(persisted.send(())),

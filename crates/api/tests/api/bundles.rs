@@ -18,9 +18,9 @@ fn sign_bundle(fixture: &Fixture) -> Vec<Transfer> {
 
 #[tokio::test]
 async fn each_transfer_of_a_bundle_has_its_own_quota_charge_and_receipt() {
-    // The path of a transfer of this bundle has under 300 bytes.
+    // The head of this bundle's run has under 192 bytes.
     let limits = Limits {
-        max_member_pending_bytes: 3 * (PENDING_BYTES + 300),
+        max_member_pending_bytes: get_run_bytes(3),
         ..Limits::default()
     };
     let fixture = Fixture::start_with_limits(limits).await;

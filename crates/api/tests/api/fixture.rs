@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use delmora_api::{Api, ChainReader, Config, HealthReporter, Limits, Server, TlsConfig};
+use delmora_mempool::Run;
 use delmora_types::api::{
     BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SubmitRequest,
     SubmitResponse, TransferResult, TransferStatus,
@@ -28,8 +29,13 @@ pub use crate::backend::{DEDUPLICATION_WINDOW_MS, GENESIS_TIME_MS, SLOT_INTERVAL
 /// Longer than any test takes, so the request is answered by an event and not by its timeout.
 pub const LONG_TIMEOUT_MS: u64 = 60_000;
 
-/// What the quota charges for a transfer of [`build_body`] with its own signature.
-pub const PENDING_BYTES: usize = 200 + Transfer::PENDING_OVERHEAD_BYTES;
+/// What the quota charges for a run of one transfer of [`build_body`] with its own signature.
+pub const PENDING_BYTES: usize = get_run_bytes(1);
+
+/// Returns what the quota charges for a run of `transfer_count` such transfers.
+pub const fn get_run_bytes(transfer_count: usize) -> usize {
+    Run::OVERHEAD_BYTES + transfer_count * (200 + Run::TRANSFER_OVERHEAD_BYTES)
+}
 
 pub struct Fixture {
     pub network: Arc<DealtNetwork>,
@@ -205,11 +211,15 @@ impl Fixture {
             .filter(|(_, outcome)| !matches!(outcome, Outcome::Early | Outcome::Expired))
             .map(|(transfer, _)| transfer.get_body())
             .collect();
-        let is_decided = |held: &mut Transfer| decided.contains(held.as_ref().get_body());
-        for transfer in self.backend.ledger.lock().held.extract_if(.., is_decided) {
-            let member = transfer.as_ref().get_debtor_member();
-            (self.api).release_quota([(member, transfer.get_pending_size())].into());
-        }
+        (self.backend.ledger.lock().held)
+            .retain(|(transfer, _)| !decided.contains(transfer.as_ref().get_body()));
+    }
+
+    /// Restores `transfers` as the runtime does after a restart.
+    pub fn restore_transfers(&self, transfers: &[Transfer]) {
+        let runs = Run::from_transfers(transfers);
+        self.backend.ledger.lock().hold_runs(&runs);
+        self.api.restore_pending(&runs);
     }
 
     pub fn finalize_block(&self, transfers: &[Transfer]) -> Arc<FinalizedBlock> {
@@ -300,6 +310,15 @@ impl Fixture {
     /// Submits without waiting for finality.
     pub async fn submit_now(self: &Arc<Self>, transfers: &[Transfer]) -> Vec<TransferResult> {
         self.start_submit(transfers, 0).await.unwrap()
+    }
+
+    /// Requires that a binary submission of `transfers` is refused as a whole for their window.
+    pub async fn expect_full_window(&self, transfers: &[Transfer]) {
+        let body = encode_submission(transfers);
+        let response = self.post_binary("/v1/transfers?timeout_ms=0", body).await;
+        assert_eq!(response.headers()["retry-after"], "1");
+        assert!(response.headers().contains_key("delmora-window"));
+        expect_problem(response, 429, Some("window")).await;
     }
 
     pub async fn look_up_transfer(&self, transfer: &Transfer) -> TransferResult {

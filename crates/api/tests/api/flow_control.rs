@@ -1,11 +1,16 @@
 //! The headers that tell a bank its window, the validator's progress and its impairment.
 
-use delmora_types::Transfer;
-use delmora_types::api::TransferStatus::Pending;
-use delmora_types::api::{FlowState, Impairment, RESPOND_ON_IMPAIRMENT_HEADER};
+use std::time::Duration;
+
+use delmora_types::api::TransferStatus::{Overloaded, Pending};
+use delmora_types::api::{
+    FlowState, Impairment, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
+};
+use delmora_types::{Slot, Transfer, TransferBody};
 use reqwest::Response;
 use tokio::task::JoinHandle;
 
+use crate::authority::Authority;
 use crate::fixture::*;
 
 fn parse_flow_state(response: &Response) -> FlowState {
@@ -40,4 +45,81 @@ async fn an_impairment_is_reported_and_ends_only_the_submissions_that_ask_for_it
     }
     fixture.finalize_block(&transfers);
     fixture.assert_finalized(&ordinary.await.unwrap()[0], &transfers[0], 1);
+}
+
+async fn probe_member(fixture: &Fixture, client: &reqwest::Client, member: u32) -> FlowState {
+    let request = client.get(format!("{}/v1/status?peers=false", fixture.url));
+    parse_flow_state(&request.header(MEMBER_HEADER, member).send().await.unwrap())
+}
+
+#[tokio::test]
+async fn a_backlog_shrinks_only_its_members_window_and_new_runs_are_refused_before_hashing() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..1100);
+    // The chain's time is the clock's, so blocks have no latency.
+    let offset_ms = GENESIS_TIME_MS as i64 - delmora_types::clock::get_unix_time_ms() as i64;
+    fixture.backend.ledger.lock().clock_offset_ms = offset_ms - 60_000;
+    fixture.finalize_block(&[]);
+    fixture.submit_now(&transfers[..1000]).await;
+    let open_bytes = probe_member(&fixture, &fixture.client, 0)
+        .await
+        .window_bytes;
+    assert!(open_bytes > Some(5_000_000), "{open_bytes:?}");
+    for finalized in transfers[..30].chunks(10) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        fixture.finalize_block(finalized);
+    }
+    let expected = FlowState {
+        // The last second has two blocks.
+        window_bytes: Some(20 * 200 + 8192),
+        progress: Some(Progress {
+            finalized_slot: Slot(4),
+            decided_slot: Slot(4),
+        }),
+        impairment: None,
+    };
+    assert_eq!(probe_member(&fixture, &fixture.client, 0).await, expected);
+
+    let verified_count = fixture.get_verified_count();
+    fixture.expect_full_window(&transfers[1000..]).await;
+    let body = encode_submission(&transfers[900..]);
+    let response = (fixture.post_binary("/v1/transfers?timeout_ms=0", body)).await;
+    assert_eq!(response.headers()["retry-after"], "1");
+    assert_eq!(parse_flow_state(&response), expected);
+    let statuses = get_statuses(&decode_results(response).await);
+    assert_eq!(statuses, [[Pending; 100], [Overloaded; 100]].concat());
+    assert_eq!(fixture.get_verified_count(), verified_count);
+
+    // Hashing would show that this run does not lead to its root.
+    let bodies = Vec::from_iter((2000..2005).map(|id| build_body(0, id)));
+    let network_id = fixture.network.genesis.get_network_id();
+    let secret_key = &fixture.network.member_keys[0].secret_key;
+    let mut body =
+        encode_submission(&TransferBody::sign_all(&bodies, &network_id, secret_key).unwrap());
+    body[0] ^= 1;
+    let response = fixture.post_binary("/v1/transfers", body).await;
+    expect_problem(response, 429, Some("window")).await;
+
+    let body = encode_submission(&fixture.sign_transfers(1, [0]));
+    let response = (fixture.post_binary("/v1/transfers?timeout_ms=0", body)).await;
+    assert!(!response.headers().contains_key("retry-after"));
+    assert!(parse_flow_state(&response).window_bytes > Some(5_000_000));
+    assert_eq!(get_statuses(&decode_results(response).await), [Pending]);
+
+    fixture.finalize_block(&transfers[30..1000]);
+    let results = fixture.submit_now(&transfers[1000..]).await;
+    assert_eq!(get_statuses(&results), [Pending; 100]);
+}
+
+#[tokio::test]
+async fn a_client_learns_only_the_window_of_its_own_member() {
+    let authority = Authority::new();
+    let fixture = authority.start_server(Default::default()).await;
+    let client = authority.issue_client(&["member:1"]);
+    let own = probe_member(&fixture, &client, 1).await;
+    assert!(own.window_bytes.is_some(), "{own:?}");
+    let unnamed = fixture.get_as(&client, "/v1/status").await.unwrap();
+    assert_eq!(parse_flow_state(&unnamed), own);
+    let other = probe_member(&fixture, &client, 0).await;
+    assert_eq!(other, FlowState::default());
 }

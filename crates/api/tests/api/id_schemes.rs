@@ -264,12 +264,10 @@ async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired(scheme: I
     assert_eq!(fixture.look_up_transfer(&held[0]).await.status, Pending);
     fixture.finalize_block(&held);
     assert_eq!(other.await.unwrap()[0].status, Finalized);
-    let held_bytes = transfers[0].get_pending_size() as u64;
+    let held_bytes = PENDING_BYTES as u64;
     assert_eq!(fixture.get_metric("pending_bytes"), Some(held_bytes));
     // The core releases a transfer that is past its deadline.
-    let expired = fixture.backend.ledger.lock().held.pop().unwrap();
-    let member = expired.as_ref().get_debtor_member();
-    (fixture.api).release_quota([(member, expired.get_pending_size())].into());
+    fixture.backend.ledger.lock().held.pop().unwrap();
     assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
     fixture.backend.ledger.lock().corrupt_slots.clear();
     assert_eq!(
@@ -285,8 +283,7 @@ async fn a_held_transfer_that_the_index_has_gained_is_finalized_on_resubmission(
         let transfers = fixture.sign_transfers(0, [0, 1].map(|id| scheme.build_id(id)));
         if is_restored {
             fixture.finalize_block(&transfers[..1]);
-            fixture.backend.ledger.lock().held = transfers.clone();
-            fixture.api.restore_pending(&transfers);
+            fixture.restore_transfers(&transfers);
         } else {
             fixture.submit_now(&transfers).await;
             fixture.execute_block(&transfers[..1], View(0), 0);

@@ -9,7 +9,7 @@ use delmora_mempool::{
 };
 use delmora_types::{MemberId, Outcome, Transfer, TransferBody};
 
-use crate::support::{Chain, GENESIS_TIME_MS, build_body, sign_alone, sign_bundle, to_run};
+use crate::support::{Chain, build_body, sign_alone, sign_bundle, to_run};
 
 /// The name of a pending run and an index in it, or a refusal.
 type Target = Result<(char, usize), Overload>;
