@@ -30,7 +30,7 @@ pub struct Limits {
     pub max_timeout_ms: u64,
     /// The memory of one member's pending transfers: the sum of their `Run::get_pending_size`.
     pub max_member_pending_bytes: usize,
-    /// The memory of all pending transfers. A quarter is reserved in equal shares for the members.
+    /// The memory of all pending transfers. A third is reserved in equal shares for the members.
     pub max_pending_bytes: usize,
     /// Open connections. One client can have three quarters of them, whose 80 KiB each must fit
     /// into its share of `max_memory_bytes`.

@@ -8,9 +8,9 @@ use delmora_types::MemberId;
 
 /// The least limit on the memory of all runs.
 const MIN_TOTAL_BYTES: usize = 32_000_000;
-/// A run takes about twice its wire size and stays for three slots. So with half of this many blocks,
-/// one member can fill every block.
 const TOTAL_BLOCK_COUNT: usize = 16;
+/// A run takes about twice its wire size and stays for three slots, so one member can fill every block.
+const MEMBER_BLOCK_COUNT: usize = 7;
 
 /// Limits on the sum of [`crate::Run::get_pending_size`].
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +26,7 @@ impl PendingLimits {
     pub fn for_block_size(max_block_bytes: usize) -> Self {
         let max_total_bytes = MIN_TOTAL_BYTES.max(TOTAL_BLOCK_COUNT * max_block_bytes);
         Self {
-            max_member_bytes: max_total_bytes / 2,
+            max_member_bytes: max_total_bytes / TOTAL_BLOCK_COUNT * MEMBER_BLOCK_COUNT,
             max_total_bytes,
         }
     }
@@ -77,9 +77,9 @@ impl Drop for Charge {
 
 /// Accounts for the memory of pending transfers, per member and in total.
 ///
-/// A quarter of the total is split equally between the members, so a small member is always
+/// A third of the total is split equally between the members, so a small member is always
 /// admitted. Beyond its share a member may hold no more than twice what remains free of the other
-/// three quarters, so `k` saturating members converge on `2 / (2k + 1)` each.
+/// two thirds, so `k` saturating members converge on `2 / (2k + 1)` each.
 pub(crate) struct Quota {
     limits: PendingLimits,
     pub member_count: usize,
@@ -104,7 +104,7 @@ impl Quota {
     /// Returns how many bytes `member` may add.
     pub fn get_free_bytes(&self, member: MemberId) -> usize {
         let (member_bytes, total_bytes) = (self.get_member_bytes(member), self.get_total_bytes());
-        let reserved_bytes = self.limits.max_total_bytes / 4;
+        let reserved_bytes = self.limits.max_total_bytes / 3;
         let share_bytes = reserved_bytes / self.member_count.max(1);
         let unused_bytes =
             (self.limits.max_total_bytes - reserved_bytes).saturating_sub(total_bytes);
@@ -151,7 +151,7 @@ mod tests {
     fn one_member_gets_the_member_limit() {
         let mut quota = Quota::new(PendingLimits::default(), 200);
         let mut charges = fill_quota(&mut quota, MEMBER);
-        assert_eq!(charges.len(), 16_000_000 / TRANSFER_BYTES);
+        assert_eq!(charges.len(), 14_000_000 / TRANSFER_BYTES);
         charges.drain(..5);
         assert_eq!(fill_quota(&mut quota, MEMBER).len(), 5);
     }
@@ -163,7 +163,7 @@ mod tests {
         let charges = Vec::from_iter((0..200).map(|index| fill_quota(&mut quota, MemberId(index))));
         for (member, charges) in charges.iter().enumerate() {
             let byte_count = charges.len() * TRANSFER_BYTES;
-            assert!(byte_count > 40_000 - TRANSFER_BYTES, "member {member}");
+            assert!(byte_count > 50_000 - TRANSFER_BYTES, "member {member}");
         }
         assert!(quota.get_total_bytes() <= limits.max_total_bytes);
     }

@@ -81,7 +81,8 @@ impl Validator {
             .get_configuration()
             .get_parameters()
             .max_block_bytes;
-        let budgets = list_memory_budgets(&Limits::default(), &options, max_block_bytes);
+        let limits = Limits::for_block_size(max_block_bytes);
+        let budgets = list_memory_budgets(&limits, &options, max_block_bytes);
         let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
         tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
         let (inbox, commands) = Inbox::new();
@@ -132,7 +133,7 @@ impl Validator {
             genesis.clone(),
             Arc::clone(&setup.verifier),
             backend.clone(),
-            Limits::default(),
+            limits,
         );
         api.register_metrics(&mut backend.registry.write());
         api.restore_pending(&pending_transfers);
