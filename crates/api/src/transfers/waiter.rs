@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use delmora_mempool::{Overload, Run, Selection, Verdict};
-use delmora_types::api::TransferStatus::{Expired, Overloaded, Pending};
+use delmora_types::api::TransferStatus::{Expired, LimitExceeded, Overloaded, Pending};
 use delmora_types::{Fingerprints, Outcome, ReceiptPaths, Slot, Transfer, TransferRef};
 use futures_util::future::Shared;
 use parking_lot::Mutex;
@@ -81,6 +81,9 @@ impl ResolvedRange {
         let used = other_body.map_or(transfer, Transfer::as_ref);
         let is_same_payment = other_body.is_none() || used.is_same_payment(transfer);
         let mut answer = Answer::from_use(key, evidence.slot, is_cancel(used), is_same_payment);
+        if outcome == Outcome::LimitExceeded {
+            answer.result.status = LimitExceeded;
+        }
         answer.result.transfer = other_body.cloned();
         answer.paths = Some(paths);
         answer
