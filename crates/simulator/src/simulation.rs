@@ -126,6 +126,7 @@ impl Simulation {
             (node.disk).log_first_start(&scenario, &keyring.genesis, node.validator);
         }
         let network = Network::new(&scenario, &nodes, &mut random);
+        let chain = Chain::new(&keyring);
         let mut simulation = Self {
             queue: Queue::default(),
             operators: Operators::default(),
@@ -134,10 +135,14 @@ impl Simulation {
             attended: ValidatorSet::default(),
             upgraded: ValidatorSet::default(),
             adversary: Adversary::default(),
-            chain: Chain::new(&keyring),
             history: SigningHistory::new(&scenario),
             workload: Workload::new(&scenario),
-            banks: Banks::new(&scenario, &network.region_delays_ms),
+            banks: Banks::new(
+                &scenario,
+                chain.get_state(Slot(0)),
+                &network.region_delays_ms,
+            ),
+            chain,
             network,
             meter,
             sync_traffic: SyncTraffic::default(),

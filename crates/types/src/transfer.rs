@@ -261,9 +261,6 @@ impl TransferKey {
 pub struct Transfer(pub(crate) Bytes);
 
 impl Transfer {
-    /// The memory of a pending transfer besides its bytes: its entries in the tables of the API and
-    /// of its origin.
-    pub const PENDING_OVERHEAD_BYTES: usize = 700;
     /// Limit on the size of `remittance`.
     pub const MAX_REMITTANCE_BYTES: usize = 4096;
     /// Wire size of a singly signed transfer with empty text fields.
@@ -306,38 +303,6 @@ impl Transfer {
         let mut transfers = Vec::new();
         while !bytes.is_empty() {
             Self::decode_item(&mut bytes, |transfer| transfers.push(transfer))?;
-        }
-        Ok(transfers)
-    }
-
-    /// Writes a borsh list with one element for each single transfer or run.
-    pub fn write_list<W: Write>(transfers: &[Self], writer: &mut W) -> io::Result<()> {
-        let items = transfers.chunk_by(|a, b| b.as_ref().is_continuation_of(a.as_ref()));
-        (items.clone().count() as u32).serialize(writer)?;
-        items.into_iter().try_for_each(|item| match item {
-            [transfer] => transfer.serialize(writer),
-            run => codec::write_bytes(&bundle::encode_transfers(run), writer),
-        })
-    }
-
-    /// Returns the memory that a validator needs while this transfer is pending, which its quota charges.
-    pub fn get_pending_size(&self) -> usize {
-        self.0.len() + Self::PENDING_OVERHEAD_BYTES
-    }
-
-    /// Reads the output of [`Self::write_list`].
-    pub fn read_list<R: Read>(reader: &mut R) -> io::Result<Vec<Self>> {
-        let mut transfers = Vec::<Self>::new();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (mut bytes, start) = (codec::read_bytes(reader)?.into(), transfers.len());
-            Self::decode_item(&mut bytes, |transfer| transfers.push(transfer))?;
-            let is_split = (transfers[..start].last())
-                .is_some_and(|last| transfers[start].as_ref().is_continuation_of(last.as_ref()));
-            ensure!(
-                bytes.is_empty() && !is_split,
-                "transfers",
-                "the element of transfer {start} is not one transfer or one whole run"
-            );
         }
         Ok(transfers)
     }

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use delmora_mempool::{RestoredTransfers, Run, Selection};
 use delmora_types::governance::ConfigurationProof;
-use delmora_types::{ChainState, CommitCertificate, Slot, Transfer};
+use delmora_types::{ChainState, CommitCertificate, Slot};
 
 use super::Replica;
 use crate::agreement::Instance;
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
+use crate::data::{DataStore, Origin, Relay, Verification};
 use crate::job::verify_proofs;
 use crate::outbox::Outbox;
 use crate::recovery::{
@@ -99,15 +100,15 @@ impl Restorer {
         replica.apply_membership();
     }
 
-    /// Takes the transfers of the next [`Record::Submitted`] entries.
-    pub fn restore_transfers(&mut self, transfers: Vec<Transfer>) {
-        (self.submitted).add_transfers(&self.replica.context, transfers);
+    /// Takes the `undecided` transfers of the next run of a [`Record::Submitted`].
+    pub fn restore_run(&mut self, run: &Run, undecided: Selection) {
+        (self.submitted).add_run(&self.replica.context.chain.state, run, undecided);
     }
 
     /// Replays the next record, in WAL order.
     ///
     /// # Panics
-    /// For a [`Record::Submitted`], which [`Self::restore_transfers`] takes.
+    /// For a [`Record::Submitted`], which [`Self::restore_run`] takes.
     pub fn replay_record(&mut self, record: Record) {
         let Replica {
             context,
@@ -125,7 +126,7 @@ impl Restorer {
             return;
         }
         match record {
-            Record::Submitted(_) => panic!("Record::Submitted requires restore_transfers"),
+            Record::Submitted(_) => panic!("Record::Submitted requires restore_run"),
             // A restored batch has no target, so it serves restored blocks and is not proposed.
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
@@ -162,9 +163,9 @@ impl Restorer {
         }
     }
 
-    /// Returns the replica and the transfers that it will seal again. `is_wal_damaged` is the WAL's
+    /// Returns the replica and the runs that it will seal again. `is_wal_damaged` is the WAL's
     /// verdict under R6.2.
-    pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Transfer>) {
+    pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Run>) {
         let (mut replica, mut rejoin) = (self.replica, self.rejoin);
         let context = &mut replica.context;
         let finalized = context.chain.get_finalized();
@@ -178,8 +179,7 @@ impl Restorer {
         rejoin.is_wal_damaged = is_wal_damaged;
         replica.rejoin = Rejoin::new(context, self.nonce, &rejoin);
         (replica.rejoin).detect_local_loss(context, &mut replica.outbox, &rejoin);
-        let submitted =
-            (replica.origin).restore_transfers(context, self.submitted, restored_through);
+        let submitted = (replica.origin).restore_runs(context, self.submitted, restored_through);
         replica.store.pool.remove_expired(finalized);
         replica.open_slots(finalized.next());
         (replica, submitted)

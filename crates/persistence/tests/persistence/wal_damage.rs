@@ -97,7 +97,9 @@ fn assert_damage_counts_until_logged(store_name: &str, build_record: fn(u8) -> R
 
 #[test]
 fn a_corrupt_record_counts_until_its_loss_is_logged() {
-    assert_damage_counts_until_logged("wal", |id| Record::Submitted(vec![build_transfer(id)]));
+    assert_damage_counts_until_logged("wal", |id| {
+        Record::Submitted(delmora_mempool::Run::from_transfers(&[build_transfer(id)]))
+    });
 }
 
 #[test]
