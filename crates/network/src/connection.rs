@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::Event;
 use crate::adaptive_timeout::TIMEOUT_ROUND_TRIP_COUNT;
@@ -14,6 +14,7 @@ use crate::liveness::{IdleCounts, RECEIVE_TIMEOUT_FACTOR};
 use crate::payload::PartialMessage;
 use crate::permit::{ReceiveWindow, SMALL_MESSAGE_BYTES};
 use crate::send_spill::SpilledFrames;
+use crate::stall::StallState;
 use crate::stream::Sink;
 use crate::tcp::TlsStream;
 use crate::warm_up::get_target_rate;
@@ -37,6 +38,13 @@ pub(crate) struct Connection {
     pub turn_bytes: usize,
     /// The kernel's estimate at the last liveness check.
     pub round_trip: Duration,
+    /// The acknowledgement timeout of the last liveness check.
+    timeout: Duration,
+    stall: StallState,
+    /// Whether a shorter timeout is in effect.
+    pub is_stalled: bool,
+    /// Whether the kernel may hold data that the peer has not acknowledged.
+    has_unacknowledged_data: bool,
 }
 
 impl Connection {
@@ -55,6 +63,10 @@ impl Connection {
             has_sent_messages: false,
             turn_bytes: 0,
             round_trip: Duration::ZERO,
+            timeout: Duration::ZERO,
+            stall: StallState::new(Instant::now()),
+            is_stalled: false,
+            has_unacknowledged_data: false,
         }
     }
 
@@ -103,6 +115,7 @@ impl Connection {
             }
         }
         let traffic = self.stream.take_traffic();
+        self.has_unacknowledged_data |= traffic.sent_bytes > 0;
         self.turn_bytes = (traffic.sent_bytes + traffic.received_bytes) as usize;
         let mut counters = shared.counters.lock_row(self.link);
         counters.messages_sent += message_count;
@@ -154,9 +167,31 @@ impl Connection {
     /// Sets the acknowledgement timeout to `min_timeout`, or higher on a slow path, and returns it.
     fn update_timeout(&mut self, min_timeout: Duration) -> io::Result<Duration> {
         self.round_trip = self.stream.get_round_trip()?;
-        let timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.round_trip);
-        self.stream.set_acknowledgement_timeout(timeout)?;
-        Ok(timeout)
+        self.timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.round_trip);
+        if !self.is_stalled {
+            self.stream.set_acknowledgement_timeout(self.timeout)?;
+        }
+        Ok(self.timeout)
+    }
+
+    /// Keeps the retransmissions of a stalled connection frequent, unless `is_path_slow`.
+    pub fn check_stall(&mut self, is_path_slow: bool, now: Instant) -> io::Result<()> {
+        let state = match self.has_unacknowledged_data {
+            true => self.stream.get_send_state()?,
+            false => Default::default(),
+        };
+        self.has_unacknowledged_data = state.has_unacknowledged_data;
+        let short_timeout =
+            (self.stall.compute_short_timeout(state, self.timeout, now)).filter(|_| !is_path_slow);
+        if self.is_stalled || short_timeout.is_some() {
+            (self.stream).set_acknowledgement_timeout(short_timeout.unwrap_or(self.timeout))?;
+        }
+        self.is_stalled = short_timeout.is_some();
+        Ok(())
+    }
+
+    pub fn measure_unread_bytes(&self) -> io::Result<usize> {
+        self.stream.measure_unread_bytes()
     }
 
     /// Fails with `TimedOut` if the peer has been silent for the receive timeout. Otherwise returns

@@ -16,7 +16,7 @@ use crate::permit::LaneMemory;
 use crate::send_queue::{PushOutcome, SendQueue};
 use crate::send_spill::SendMemory;
 use crate::spill::SpillStore;
-use crate::{Counters, Lane, Outgoing, Topology};
+use crate::{Counters, Lane, Outgoing, Topology, budgets};
 
 const PAGE_PEER_COUNT: usize = 128;
 const PAGE_COUNT: usize = (u16::MAX as usize + 1) / PAGE_PEER_COUNT;
@@ -58,10 +58,10 @@ pub(crate) struct SharedState {
 
 impl SharedState {
     pub fn new(topology: Topology, waker: Waker, spill_store: SpillStore) -> Self {
-        Self {
+        let shared = Self {
             own_index: topology.own_index,
-            max_message_bytes: Lane::ALL.map(|lane| topology.get_max_message_bytes(lane).into()),
-            send_queue_bytes: topology.get_send_queue_bytes().into(),
+            max_message_bytes: Default::default(),
+            send_queue_bytes: AtomicUsize::default(),
             topology: Mutex::new(Arc::new(topology)),
             receive_memory: Default::default(),
             send_memory: SendMemory::default(),
@@ -72,7 +72,20 @@ impl SharedState {
             is_stopping: AtomicBool::new(false),
             process_id: rand::random(),
             pages: (0..PAGE_COUNT).map(|_| OnceLock::new()).collect(),
+        };
+        shared.raise_limits(&shared.topology.lock());
+        shared
+    }
+
+    /// A limit never falls, since a peer may still send what an earlier one allowed.
+    fn raise_limits(&self, topology: &Topology) {
+        for lane in Lane::ALL {
+            (self.max_message_bytes[lane as usize])
+                .fetch_max(topology.get_max_message_bytes(lane), Ordering::Relaxed);
+            (self.receive_memory[lane as usize])
+                .raise_limit(budgets::get_lane_bytes(lane, topology.max_block_bytes));
         }
+        (self.send_queue_bytes).fetch_max(topology.get_send_queue_bytes(), Ordering::Relaxed);
     }
 
     pub fn get_max_message_bytes(&self, lane: Lane) -> usize {
@@ -190,12 +203,7 @@ impl Handle {
 
     /// Links with the peers of `topology`, and closes the links to all others.
     pub fn set_topology(&self, topology: Topology) {
-        // The limit never falls, since a peer may still send what an earlier one allowed.
-        for lane in Lane::ALL {
-            (self.0.max_message_bytes[lane as usize])
-                .fetch_max(topology.get_max_message_bytes(lane), Ordering::Relaxed);
-        }
-        (self.0.send_queue_bytes).fetch_max(topology.get_send_queue_bytes(), Ordering::Relaxed);
+        self.0.raise_limits(&topology);
         *self.0.topology.lock() = Arc::new(topology);
         self.0.ready_links.wake_thread();
     }

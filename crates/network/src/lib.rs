@@ -5,6 +5,7 @@
 //! is followed by [`Event::Reset`] (R5). `docs/network.md` lists the limits and timeouts.
 
 mod adaptive_timeout;
+mod budgets;
 mod config;
 mod connection;
 mod connector;
@@ -28,6 +29,7 @@ mod resolver;
 mod send_queue;
 mod send_spill;
 mod spill;
+mod stall;
 mod stream;
 mod tcp;
 #[cfg(test)]
@@ -35,8 +37,10 @@ mod tests;
 mod tls;
 mod token_bucket;
 mod topology;
+mod unread;
 mod warm_up;
 
+pub use budgets::get_max_message_memory_bytes;
 pub use config::{Config, StartError, Transport};
 pub use counters::{Counters, Scope};
 pub use handle::{Handle, MessageTooLarge};

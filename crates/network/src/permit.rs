@@ -14,8 +14,9 @@ use crate::Lane;
 use crate::lane::MESSAGE_OVERHEAD_BYTES;
 use crate::link::{LinkId, ReadyLinks};
 
-/// For the incomplete and the unprocessed messages of all links of one lane.
-pub(crate) const LANE_MEMORY_BYTES: usize = 6 << 20;
+/// A link's window on the batch and sync lanes is its lane's budget divided by this.
+const WINDOWS_PER_BUDGET: usize = 6;
+const CONSENSUS_WINDOW_BYTES: usize = 256 << 10;
 /// A link's window while its lane's budget is used up.
 pub(crate) const MIN_WINDOW_BYTES: usize = 16 << 10;
 /// A message of up to this size, such as a vote or a batch, is in memory whatever the budget.
@@ -25,6 +26,7 @@ pub(crate) const SMALL_MESSAGE_BYTES: usize = 72 << 10;
 #[derive(Debug, Default)]
 pub(crate) struct LaneMemory {
     used_bytes: AtomicUsize,
+    limit_bytes: AtomicUsize,
     /// Whether a spilled message is loaded and unprocessed.
     is_load_locked: Mutex<bool>,
     load_unlocked: Condvar,
@@ -33,6 +35,14 @@ pub(crate) struct LaneMemory {
 impl LaneMemory {
     pub fn get_used_bytes(&self) -> usize {
         self.used_bytes.load(SeqCst)
+    }
+
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes.load(SeqCst)
+    }
+
+    pub fn raise_limit(&self, limit_bytes: usize) {
+        self.limit_bytes.fetch_max(limit_bytes, SeqCst);
     }
 }
 
@@ -64,15 +74,15 @@ impl ReceiveWindow {
 
     fn get_limit_bytes(&self) -> usize {
         match self.link.lane {
-            Lane::Consensus => 256 << 10,
-            Lane::Batch | Lane::Sync => 1 << 20,
+            Lane::Consensus => CONSENSUS_WINDOW_BYTES,
+            Lane::Batch | Lane::Sync => self.memory.get_limit_bytes() / WINDOWS_PER_BUDGET,
         }
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         let used_bytes = self.used_bytes.load(SeqCst);
         used_bytes >= self.get_limit_bytes()
-            || (used_bytes >= MIN_WINDOW_BYTES && self.memory.get_used_bytes() >= LANE_MEMORY_BYTES)
+            || (used_bytes >= MIN_WINDOW_BYTES && self.memory.get_used_bytes() >= self.memory.get_limit_bytes())
     }
 
     /// Returns whether one more message, of any permitted size, may be received. If not, the link
@@ -89,7 +99,7 @@ impl ReceiveWindow {
     /// Returns whether a message with `payload_bytes` may be received into memory.
     pub fn has_memory_for(&self, payload_bytes: usize) -> bool {
         payload_bytes <= SMALL_MESSAGE_BYTES
-            || self.memory.get_used_bytes() + payload_bytes <= LANE_MEMORY_BYTES
+            || self.memory.get_used_bytes() + payload_bytes <= self.memory.get_limit_bytes()
     }
 
     /// Returns a permit that occupies none of the window yet.

@@ -18,8 +18,9 @@ use crate::link::{LinkId, prioritize_links};
 use crate::liveness::LIVENESS_CHECK_INTERVAL;
 use crate::permit::ReceiveWindow;
 use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
+use crate::unread::UnreadBytes;
 use crate::warm_up::WarmUpQueue;
-use crate::{Event, Lane, Topology};
+use crate::{Event, Lane, Topology, budgets, stall};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 const POLL_EVENT_COUNT: usize = 256;
@@ -60,6 +61,8 @@ pub(crate) struct Reactor {
     deferred_links: Vec<LinkId>,
     warm_up: WarmUpQueue,
     next_liveness_check_at: Instant,
+    next_stall_check_at: Instant,
+    unread: UnreadBytes,
     events: Vec<Event>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -78,6 +81,8 @@ impl Reactor {
             deferred_links: Vec::new(),
             warm_up: WarmUpQueue::new(Instant::now()),
             next_liveness_check_at: Instant::now(),
+            next_stall_check_at: Instant::now(),
+            unread: UnreadBytes::default(),
             events: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
             write_buffer: Vec::new(),
@@ -151,6 +156,15 @@ impl Reactor {
             (0..self.links.len())
                 .for_each(|index| self.check_liveness(LinkId::from_index(index), now));
         }
+        if now >= self.next_stall_check_at {
+            self.check_stalls(now);
+        }
+        let limit_bytes = budgets::get_unread_bytes(self.topology.max_block_bytes);
+        while let Some(id) = self.unread.select_excess_link(limit_bytes, now) {
+            let message = format!("the unread data of all links exceeds {limit_bytes} bytes");
+            self.close_link(id, &io::Error::other(message));
+            self.runnable_links.push(id);
+        }
         self.warm_up.run_due_step(now, self.links.len(), |id| {
             let connection = self.links[id.to_index()].connection.as_mut()?;
             if self.connector.paths[id.peer.to_usize()].is_slow() {
@@ -162,12 +176,32 @@ impl Reactor {
         });
     }
 
+    fn check_stalls(&mut self, now: Instant) {
+        self.next_stall_check_at = now + stall::CHECK_INTERVAL;
+        for id in (0..self.links.len()).map(LinkId::from_index) {
+            let Some(connection) = &mut self.links[id.to_index()].connection else {
+                continue;
+            };
+            let is_path_slow = self.connector.paths[id.peer.to_usize()].is_slow();
+            if let Err(error) = connection.check_stall(is_path_slow, now) {
+                self.fail_link(id, &error);
+                self.runnable_links.push(id);
+            } else if connection.is_stalled {
+                self.next_stall_check_at = now + stall::STALLED_CHECK_INTERVAL;
+            }
+        }
+    }
+
     fn check_liveness(&mut self, id: LinkId, now: Instant) {
         let link = &mut self.links[id.to_index()];
         let Some(connection) = &mut link.connection else {
             return;
         };
-        let result = connection.check_liveness(link.timeout.update_duration(now), &link.window);
+        // Data behind a missing segment causes no event, and so only this check counts it.
+        let result = connection.measure_unread_bytes().and_then(|byte_count| {
+            self.unread.record_bytes(id, byte_count, now);
+            connection.check_liveness(link.timeout.update_duration(now), &link.window)
+        });
         self.connector.paths[id.peer.to_usize()].record_round_trip(connection.round_trip);
         match result {
             Ok(false) => return,
@@ -181,7 +215,7 @@ impl Reactor {
     fn wait_for_readiness(&mut self, poll_events: &mut Events) {
         let timeout = if self.runnable_links.is_empty() && self.deferred_links.is_empty() {
             let deadline = (self.connector.get_timer_deadline().into_iter())
-                .chain([self.next_liveness_check_at])
+                .chain([self.next_liveness_check_at, self.next_stall_check_at])
                 .fold(self.warm_up.get_deadline(), Instant::min);
             deadline.saturating_duration_since(Instant::now())
         } else {
@@ -270,6 +304,13 @@ impl Reactor {
             &mut self.read_buffer,
             &mut self.events,
         )?;
+        if !can_read {
+            let byte_count = match link.window.is_full() {
+                true => connection.measure_unread_bytes()?,
+                false => 0,
+            };
+            self.unread.record_bytes(id, byte_count, Instant::now());
+        }
         if connection.peer_greeting.is_some()
             && let Some(started_at) = link.round_trip_started_at.take()
             && !self.connector.paths[id.peer.to_usize()].is_slow()
@@ -311,6 +352,7 @@ impl Reactor {
         if is_simultaneous && self.shared.own_index < id.peer {
             return;
         }
+        self.unread.record_bytes(id, 0, Instant::now());
         link.has_timed_out = false;
         link.timeout.set_decay_paused(false, Instant::now());
         link.dialed_at = is_dialed.then(Instant::now);
@@ -340,6 +382,7 @@ impl Reactor {
         let Some(connection) = link.connection.take() else {
             return;
         };
+        self.unread.record_bytes(id, 0, Instant::now());
         link.dialed_at = None;
         link.timeout.set_decay_paused(true, Instant::now());
         link.has_timed_out = is_path_failure(error);

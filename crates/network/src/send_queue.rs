@@ -6,6 +6,7 @@ use std::mem;
 use bytes::Bytes;
 
 use crate::Lane;
+use crate::budgets::SEND_MEMORY_FACTOR;
 use crate::lane::MESSAGE_OVERHEAD_BYTES;
 use crate::permit::SMALL_MESSAGE_BYTES;
 use crate::send_spill::{SendMemory, SpilledFrames};
@@ -13,9 +14,7 @@ use crate::spill::SpillStore;
 
 /// The number of entries that an empty queue keeps allocated.
 const IDLE_CAPACITY: usize = 16;
-/// The memory of all send queues, as a multiple of the capacity of a live one: that of one peer.
-const SEND_MEMORY_FACTOR: usize = 4;
-/// The same with the messages that wait for the disk.
+/// [`SEND_MEMORY_FACTOR`] with the messages that wait for the disk.
 const MAX_SEND_MEMORY_FACTOR: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]

@@ -21,6 +21,11 @@ impl TokenBucket {
         }
     }
 
+    /// Changes the rate of later charges.
+    pub fn set_rate(&mut self, tokens_per_second: NonZeroU64) {
+        self.tokens_per_second = tokens_per_second;
+    }
+
     /// Removes `token_count` tokens, and returns how long after `now` the bucket stays overdrawn.
     pub fn charge_tokens(&mut self, token_count: usize, now: Instant) -> Duration {
         let refill_seconds = token_count as f64 / self.tokens_per_second.get() as f64;

@@ -4,7 +4,7 @@ use delmora_types::governance::Participant;
 use delmora_types::size_limits::MessageLimits;
 use delmora_types::{Genesis, Hash, ValidatorIndex};
 
-use crate::Lane;
+use crate::{Lane, budgets};
 
 /// One validator that may connect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub struct Topology {
     pub own_index: ValidatorIndex,
     /// In index order. It may include the local validator.
     pub peers: Vec<Peer>,
-    /// Sizes the send queues.
+    /// Sizes the queues and the memory budgets.
     pub max_block_bytes: usize,
     /// A longer message is not sent, and closes the connection on which it arrives.
     pub message_limits: MessageLimits,
@@ -51,7 +51,7 @@ impl Topology {
 
     /// Returns the capacity of a send queue of live messages: three blocks, or the longest message.
     pub(crate) fn get_send_queue_bytes(&self) -> usize {
-        (3 * self.max_block_bytes + (512 << 10))
+        budgets::get_send_queue_bytes(self.max_block_bytes)
             .max(self.message_limits.max_sync_bytes + (64 << 10))
     }
 

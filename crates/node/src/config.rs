@@ -4,8 +4,9 @@ use std::fs;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
+use delmora_core::get_default_serving_rate;
 use delmora_storage::{ColdStoreConfig, IndexConfig};
-use delmora_types::ValidatorIndex;
+use delmora_types::{Parameters, ValidatorIndex};
 use delmora_types::governance::{Participant, TrustedConfiguration};
 use serde::{Deserialize, Serialize};
 
@@ -56,19 +57,18 @@ pub struct Config {
 }
 
 /// The `[history]` table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HistoryConfig {
-    /// The rate of finalized blocks sent to all peers together (R4). The excess is delayed.
-    pub max_bytes_per_second: NonZeroU64,
+    /// The rate of finalized blocks sent to all peers together (R10). The excess is delayed.
+    /// Default: the chain's capacity, and at least 64 MB.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_bytes_per_second: Option<NonZeroU64>,
 }
 
-impl Default for HistoryConfig {
-    fn default() -> Self {
-        // A quarter of a 1 Gbit/s link.
-        Self {
-            max_bytes_per_second: const { NonZeroU64::new(32_000_000).unwrap() },
-        }
+impl HistoryConfig {
+    pub(crate) fn get_bytes_per_second(&self, parameters: &Parameters) -> NonZeroU64 {
+        (self.max_bytes_per_second).unwrap_or_else(|| get_default_serving_rate(parameters))
     }
 }
 

@@ -2,23 +2,24 @@
 
 use delmora_api::{CACHED_BLOCK_BYTES, Limits, SKIPPED_REPEAT_BYTES};
 use delmora_core::{
-    MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES, get_max_pool_bytes,
+    get_max_block_restoration_bytes, get_max_key_list_bytes, get_max_range_sync_bytes, get_max_pool_bytes,
 };
+use delmora_network::get_max_message_memory_bytes;
 use delmora_persistence::MAX_GROUP_BYTES;
 use delmora_storage::LedgerOptions;
 
-/// Code, stacks, logs, metrics, the buffers of 300 peer links and the network's message budgets.
+/// Code, stacks, logs, metrics and the buffers of 300 peer links.
 /// This one is an allowance, not a limit.
-const FIXED_BYTES: usize = 80 << 20;
+const FIXED_BYTES: usize = 37 << 20;
 
 /// Returns each component's name and bound.
 pub(crate) fn list_memory_budgets(
     limits: &Limits,
     options: &LedgerOptions,
     max_block_bytes: usize,
-) -> [(&'static str, usize); 8] {
+) -> [(&'static str, usize); 9] {
     // The API admits no work while key lists are missing.
-    let key_list_bytes = MAX_KEY_LIST_BYTES + options.index.get_max_load_bytes();
+    let key_list_bytes = get_max_key_list_bytes(max_block_bytes) + options.index.get_max_load_bytes();
     [
         (
             "clients or key lists",
@@ -34,8 +35,9 @@ pub(crate) fn list_memory_budgets(
         ("archive", LedgerOptions::MAX_ARCHIVE_MEMORY_BYTES),
         (
             "block downloads",
-            MAX_RANGE_SYNC_BYTES + MAX_BLOCK_RESTORATION_BYTES,
+            get_max_range_sync_bytes(max_block_bytes) + get_max_block_restoration_bytes(max_block_bytes),
         ),
+        ("peer messages", get_max_message_memory_bytes(max_block_bytes)),
         ("fixed", FIXED_BYTES),
     ]
 }

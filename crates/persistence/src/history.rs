@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use delmora_core::{CheckScope, GapReport, History, Restoration};
+use delmora_core::message::{SyncContent, SyncPayload, SyncReply, SyncRequest};
+use delmora_core::{CheckScope, GapReport, History, Message, Restoration, build_sync_reply};
 use delmora_storage::{LedgerReader, Result};
 use delmora_types::{
-    Assertion, ChainState, FinalizedBlock, Hash, PermanentRecord, Slot, SlotCommitment,
+    Assertion, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot, SlotCommitment,
 };
 
 /// The history in a ledger. Storage itself reports why a read fails.
@@ -15,7 +16,42 @@ pub struct LedgerHistory<'a> {
     pub may_read: &'a dyn Fn(Slot) -> bool,
 }
 
+/// The encoding of a [`Message::SyncReply`].
+pub struct EncodedReply {
+    pub bytes: Vec<u8>,
+    /// Whether its payload is [`SyncPayload::Unavailable`].
+    pub is_unavailable: bool,
+}
+
+fn encode_reply(id: u64, payload: SyncPayload) -> EncodedReply {
+    EncodedReply {
+        is_unavailable: payload == SyncPayload::Unavailable,
+        bytes: borsh::to_vec(&Message::SyncReply(SyncReply { id, payload }))
+            .expect("sequence lengths fit in u32"),
+    }
+}
+
 impl LedgerHistory<'_> {
+    /// Encodes the result of [`build_sync_reply`]. A block for range sync is passed on as it is
+    /// stored, since its recipient checks every hash.
+    pub fn encode_sync_reply(&self, request: &SyncRequest, parameters: &Parameters) -> EncodedReply {
+        if (request.content, request.slot_count) != (SyncContent::CertifiedBlocks, 1) {
+            return encode_reply(request.id, build_sync_reply(request, self, parameters).payload);
+        }
+        let mut prefix = encode_reply(request.id, SyncPayload::CertifiedBlocks(Vec::new())).bytes;
+        let block_count = prefix.last_chunk_mut().expect("an empty list is its length");
+        *block_count = 1_u32.to_le_bytes();
+        let bytes = (self.get_reader(request.last))
+            .and_then(|reader| reader.read_certified_bytes(request.last, &prefix).ok());
+        match bytes {
+            Some(bytes) => EncodedReply {
+                bytes,
+                is_unavailable: false,
+            },
+            None => encode_reply(request.id, SyncPayload::Unavailable),
+        }
+    }
+
     fn get_reader(&self, slot: Slot) -> Option<&LedgerReader> {
         (self.may_read)(slot).then_some(self.reader)
     }

@@ -41,8 +41,6 @@ const EXECUTION_US_PER_TRANSFER: u64 = 1;
 const HISTORY_BYTES_PER_US: u64 = 330;
 const KEY_LIST_US_PER_TRANSFER: u64 = 1;
 const INDEX_LOAD_KEYS_PER_US: u64 = 4;
-/// The default of `history.max_bytes_per_second`.
-const HISTORY_BUDGET_BYTES_PER_US: u64 = 32;
 
 /// Interpolates [`VERIFICATION_US`], and continues its last segment.
 fn get_verification_us(signature_count: usize) -> u64 {
@@ -159,12 +157,12 @@ impl Processor {
 
     /// Returns the milliseconds until a sync reply leaves. Its thread has a low priority, so it
     /// delays no other work, and a byte budget.
-    pub fn serve_history(&mut self, now_ms: u64, byte_count: u64, key_count: u64) -> u64 {
+    pub fn serve_history(&mut self, now_ms: u64, byte_count: u64, key_count: u64, bytes_per_second: u64) -> u64 {
         let cost_us = self
             .charge_time(byte_count / HISTORY_BYTES_PER_US + key_count * KEY_LIST_US_PER_TRANSFER);
         let start_us = self.history_idle_us.max(now_ms * 1_000);
         if self.cost_factor > 0 {
-            self.history_idle_us = start_us + cost_us.max(byte_count / HISTORY_BUDGET_BYTES_PER_US);
+            self.history_idle_us = start_us + cost_us.max(byte_count * 1_000_000 / bytes_per_second);
         }
         (start_us + cost_us) / 1_000 - now_ms
     }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use delmora_core::message::{SyncPayload, SyncRequest};
-use delmora_core::{GapReport, Input, Message, Restoration, VerifiedState, build_sync_reply};
+use delmora_core::{GapReport, Input, Message, Restoration, VerifiedState, build_sync_reply, get_default_serving_rate};
 use delmora_persistence::{LedgerHistory, LedgerTask, build_gap_report, store_restoration};
 use delmora_types::{IndexEntry, IndexUpdate, Slot, ValidatorIndex};
 use rustc_hash::FxHashSet;
@@ -78,14 +78,14 @@ impl Simulation {
             return;
         }
         let reply = match &self.get_ledger_reader(node) {
-            Some(reader) => build_sync_reply(
-                &request,
-                &LedgerHistory {
-                    reader,
-                    may_read: &|_| true,
-                },
-                parameters,
-            ),
+            Some(reader) => {
+                let may_read = &|_| true;
+                let reply = LedgerHistory { reader, may_read }.encode_sync_reply(&request, parameters);
+                match borsh::from_slice(&reply.bytes) {
+                    Ok(Message::SyncReply(reply)) => reply,
+                    other => panic!("node {node} encodes {other:?} for {request:?}"),
+                }
+            }
             None => build_sync_reply(
                 &request,
                 &ModelHistory {
@@ -96,6 +96,7 @@ impl Simulation {
             ),
         };
         let byte_count = borsh::object_length(&reply).expect("a reply is encodable") as u64;
+        let bytes_per_second = get_default_serving_rate(parameters).get();
         self.sync_traffic.served_bytes += byte_count;
         let key_count = match &reply.payload {
             SyncPayload::KeyLists(lists) => {
@@ -109,7 +110,7 @@ impl Simulation {
         };
         let delay_ms = self.nodes[node]
             .processor
-            .serve_history(now_ms, byte_count, key_count);
+            .serve_history(now_ms, byte_count, key_count, bytes_per_second);
         self.schedule_work(
             node,
             delay_ms,

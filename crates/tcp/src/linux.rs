@@ -73,13 +73,29 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
 
+const TCP_CA_RECOVERY: u8 = 3;
+
 // Indexes in `struct tcp_info`, in 32-bit words.
+const STATES_INDEX: usize = 0;
+const RETRANSMISSION_TIMEOUT_US_INDEX: usize = 2;
 const SEGMENT_BYTES_INDEX: usize = 4;
 const UNACKNOWLEDGED_COUNT_INDEX: usize = 6;
 const ROUND_TRIP_US_INDEX: usize = 17;
 const CONGESTION_WINDOW_INDEX: usize = 20;
 const PACING_RATE_INDEX: usize = 26;
 const UNSENT_BYTES_INDEX: usize = 36;
+
+/// The result of [`get_send_state`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendState {
+    /// Sent or not.
+    pub has_unacknowledged_data: bool,
+    /// Whether it is retransmitting lost data.
+    pub is_recovering: bool,
+    /// The interval of its retransmission timer, if that has expired since data was last acknowledged.
+    pub backoff: Option<Duration>,
+    pub round_trip: Duration,
+}
 
 static BBR_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -169,6 +185,20 @@ pub fn advance_warm_up(socket: &impl AsFd, target_rate: u64) -> Option<usize> {
 pub fn get_round_trip(socket: &impl AsFd) -> io::Result<Duration> {
     let fields = getsockopt(socket, ConnectionInfo)?;
     Ok(Duration::from_micros(fields[ROUND_TRIP_US_INDEX].into()))
+}
+
+/// Returns the progress of what a connected `socket` sends.
+pub fn get_send_state(socket: &impl AsFd) -> io::Result<SendState> {
+    let fields = getsockopt(socket, ConnectionInfo)?;
+    let [_, congestion_state, timeout_count, _] = fields[STATES_INDEX].to_ne_bytes();
+    Ok(SendState {
+        has_unacknowledged_data: fields[UNACKNOWLEDGED_COUNT_INDEX] > 0
+            || fields[UNSENT_BYTES_INDEX] > 0,
+        is_recovering: congestion_state >= TCP_CA_RECOVERY,
+        backoff: (timeout_count > 0)
+.then(|| Duration::from_micros(fields[RETRANSMISSION_TIMEOUT_US_INDEX].into())),
+        round_trip: Duration::from_micros(fields[ROUND_TRIP_US_INDEX].into()),
+    })
 }
 
 /// Makes writes block while `byte_count` bytes wait to be sent. Bytes in flight are not limited,

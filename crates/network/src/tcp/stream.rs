@@ -202,6 +202,15 @@ impl TlsStream {
         delmora_tcp::get_round_trip(&self.socket)
     }
 
+    pub fn get_send_state(&self) -> io::Result<delmora_tcp::SendState> {
+        delmora_tcp::get_send_state(&self.socket)
+    }
+
+    /// Returns the kernel memory of the received data that was not read.
+    pub fn measure_unread_bytes(&self) -> io::Result<usize> {
+        Ok(delmora_tcp::measure_queues(&self.socket)?.receive_bytes)
+    }
+
     /// Fails the stream with `TimedOut` once its data is unacknowledged for `timeout`.
     /// The timeout also applies while the peer's TCP window is zero.
     pub fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()> {

@@ -9,12 +9,15 @@ use delmora_types::ValidatorIndex;
 use super::harness::*;
 use super::timeouts::{GREETING, connect_silent_peer};
 use crate::framing::encode_prefix;
-use crate::permit::{LANE_MEMORY_BYTES, MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
+use crate::permit::{MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
 use crate::{Event, Lane};
 
 const FAULTY_PEER_COUNT: usize = 33;
-/// Two such messages use up a lane's budget.
-const LONG_MESSAGE_BYTES: usize = LANE_MEMORY_BYTES / 2 - 100;
+/// The budget of the sync lane under the default `max_block_bytes`.
+const LANE_MEMORY_BYTES: usize = 24_000_000;
+/// This many long messages use it up.
+const OCCUPYING_PEER_COUNT: usize = 8;
+const LONG_MESSAGE_BYTES: usize = LANE_MEMORY_BYTES / OCCUPYING_PEER_COUNT - 120;
 
 /// A sync lane to validator 0, on which no receive timeout applies.
 struct FaultyPeer(rustls::Connection, TcpStream);
@@ -81,8 +84,8 @@ fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
         );
     };
     assert_bounded();
-    wait_until("all but two messages are in files", || {
-        measure_spilled_bytes(&cluster) == (FAULTY_PEER_COUNT - 2) * (LONG_MESSAGE_BYTES - 1)
+    wait_until("the messages beyond the budget are in files", || {
+        measure_spilled_bytes(&cluster) == (FAULTY_PEER_COUNT - OCCUPYING_PEER_COUNT) * (LONG_MESSAGE_BYTES - 1)
     });
 
     // Complete messages that wait for their turn take no more.
@@ -109,8 +112,8 @@ fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
 
 #[test]
 fn faulty_peers_that_occupy_the_budget_block_no_message() {
-    let cluster = Cluster::new();
-    let ([mut receiver, honest], _peers) = start_with_faulty_peers(&cluster, 2);
+    let cluster = Cluster::with_validator_count(2 + OCCUPYING_PEER_COUNT);
+    let ([mut receiver, honest], _peers) = start_with_faulty_peers(&cluster, OCCUPYING_PEER_COUNT);
     assert_mixed_sizes_arrive(&honest, &mut receiver);
 }
 
@@ -136,8 +139,8 @@ fn assert_mixed_sizes_arrive(sender: &Validator, receiver: &mut Validator) {
 
 #[test]
 fn a_window_is_small_while_the_budget_is_used_up() {
-    let cluster = Cluster::new();
-    let ([mut receiver, sender], _peers) = start_with_faulty_peers(&cluster, 2);
+    let cluster = Cluster::with_validator_count(2 + OCCUPYING_PEER_COUNT);
+    let ([mut receiver, sender], _peers) = start_with_faulty_peers(&cluster, OCCUPYING_PEER_COUNT);
     let payloads = [0, 1].map(|sequence| build_payload(sequence, MIN_WINDOW_BYTES));
     sender.send_messages(receiver.index, Lane::Sync, payloads.clone());
     let unprocessed = receiver.receive_event(TIMEOUT).unwrap();
@@ -148,8 +151,8 @@ fn a_window_is_small_while_the_budget_is_used_up() {
 
 #[test]
 fn a_message_that_cannot_be_spilled_is_followed_by_a_reset() {
-    let cluster = Cluster::new();
-    let ([mut receiver, mut sender], _peers) = start_with_faulty_peers(&cluster, 2);
+    let cluster = Cluster::with_validator_count(2 + OCCUPYING_PEER_COUNT);
+    let ([mut receiver, mut sender], _peers) = start_with_faulty_peers(&cluster, OCCUPYING_PEER_COUNT);
     std::fs::remove_dir(&cluster.spill_directory).unwrap();
     sender.send_messages(
         receiver.index,
@@ -256,13 +259,24 @@ fn an_unsent_message_that_cannot_be_spilled_is_released_and_followed_by_a_reset(
     exchange_on_all_lanes(&mut sender, &mut receiver, b"reconnected");
 }
 
-/// Floods a link whose receiver processes no message, and returns the bytes that its kernel queues.
-fn measure_unread_bytes() -> usize {
+#[test]
+fn full_blocks_from_several_peers_stay_in_memory() {
     let cluster = Cluster::new();
-    let _receiver = cluster.start_validator(0);
-    let (mut session, mut socket) = connect_silent_peer(&cluster, 2, Lane::Sync, GREETING);
-    let ports = [socket.peer_addr(), socket.local_addr()]
-        .map(|address| format!(":{:04X}", address.unwrap().port()));
+    let [mut receiver, first, second, third] = cluster.start_connected();
+    let block_bytes = cluster.dealt.genesis.get_parameters().max_block_bytes;
+    for sender in [&first, &second, &third] {
+        let blocks = [0, 1].map(|sequence| build_payload(sequence, block_bytes));
+        sender.send_messages(receiver.index, Lane::Sync, blocks);
+    }
+    let events = Vec::from_iter((0..6).map(|_| receiver.receive_event(TIMEOUT)));
+    for event in events {
+        assert!(matches!(event, Some(Event::Message { payload, .. }) if !payload.is_spilled()));
+    }
+}
+
+/// Writes messages as `peer` until the connection blocks or is closed.
+fn flood_link(cluster: &Cluster, peer: usize, lane: Lane) -> TcpStream {
+    let (mut session, mut socket) = connect_silent_peer(cluster, peer, lane, GREETING);
     socket.set_write_timeout(Some(5 * SILENCE)).unwrap();
     session.set_buffer_limit(None);
     let payload = build_payload(0, SMALL_MESSAGE_BYTES);
@@ -272,27 +286,50 @@ fn measure_unread_bytes() -> usize {
             session.writer().write_all(&frame).unwrap();
         }
     }
-    // The table omits rows while other sockets close.
-    let mut byte_count = None;
-    wait_until("the connection is listed", || {
+    socket
+}
+
+/// Returns the bytes that the kernel queues for the connections that were accepted on `port`.
+fn measure_unread_bytes(port: u16) -> usize {
+    let measure_once = |_| {
         let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
-        byte_count = (table
-            .lines()
-            .map(|line| Vec::from_iter(line.split_whitespace())))
-        .find(|fields| fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]))
-        .and_then(|fields| usize::from_str_radix(fields[4].split_once(':')?.1, 16).ok());
-        byte_count.is_some()
-    });
-    byte_count.unwrap()
+        (table.lines())
+            .map(|line| Vec::from_iter(line.split_whitespace()))
+            .filter(|fields| fields[1].ends_with(&format!(":{port:04X}")))
+            .map(|fields| usize::from_str_radix(fields[4].split_once(':').unwrap().1, 16).unwrap())
+            .sum::<usize>()
+    };
+    // The table omits or repeats rows while other sockets close or open.
+    let mut byte_counts = Vec::from_iter((0..5).map(measure_once));
+    byte_counts.sort_unstable();
+    byte_counts[2]
 }
 
 /// KB272.
 #[test]
-#[should_panic = "exceed the fixed allowance"]
 fn the_kernel_queues_of_faulty_peers_fit_the_fixed_allowance() {
-    let byte_count = FAULTY_PEER_COUNT * Lane::ALL.len() * measure_unread_bytes();
+    let cluster = &Cluster::with_validator_count(2 + FAULTY_PEER_COUNT);
+    // It processes no message.
+    let [mut receiver, honest] = cluster.start_connected();
+    let _sockets = std::thread::scope(|scope| {
+        let links = (2..2 + FAULTY_PEER_COUNT).flat_map(|peer| Lane::ALL.map(|lane| (peer, lane)));
+        let floods = links.map(|(peer, lane)| scope.spawn(move || flood_link(cluster, peer, lane)));
+        Vec::from_iter((Vec::from_iter(floods).into_iter()).map(|flood| flood.join().unwrap()))
+    });
+    let byte_count = measure_unread_bytes(cluster.get_direct_address(0).port());
     assert!(
-        byte_count <= 80 << 20,
-        "{byte_count} bytes exceed the fixed allowance"
+        (32 << 20..=80 << 20).contains(&byte_count),
+        "the kernel queues {byte_count} bytes"
     );
+
+    // An honest burst fills its link's window, and keeps its connection.
+    let payloads = (0..30).map(|sequence| build_payload(sequence, SMALL_MESSAGE_BYTES));
+    honest.send_messages(receiver.index, Lane::Batch, payloads);
+    let (mut unprocessed, mut message_count) = (Vec::new(), 0);
+    while message_count < 30 {
+        match receiver.receive_event(TIMEOUT).expect("the burst arrives") {
+            Event::Message { peer, .. } if peer == honest.index => message_count += 1,
+            event => unprocessed.push(event),
+        }
+    }
 }

@@ -5,6 +5,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use delmora_types::ValidatorIndex;
+use nix::sys::socket::getsockopt;
+use nix::{getsockopt_impl, libc, sockopt_impl};
+use socket2::{SockFilter, SockRef};
 
 use super::harness::*;
 use super::rejection::connect_from;
@@ -52,6 +55,34 @@ fn connections_that_a_proxy_discards_are_replaced() {
     let [mut left, mut right] = cluster.start_connected();
     cluster.proxy.blackhole_connections(&[0], &[1]).unwrap();
     exchange_on_all_lanes(&mut left, &mut right, b"replaced");
+}
+
+/// The kernel's own backoff reaches 1 s before the packets are counted.
+#[test]
+fn a_stalled_connection_retransmits_several_times_a_second() {
+    const DROP_ALL: SockFilter = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    sockopt_impl!(
+        MemoryInfo,
+        GetOnly,
+        libc::SOL_SOCKET,
+        libc::SO_MEMINFO,
+        [u32; libc::SK_MEMINFO_DROPS as usize + 1]
+    );
+    let cluster = Cluster::new();
+    let mut validator = cluster.start_validator(0);
+    let (_session, socket) = connect_silent_peer(&cluster, 2, Lane::Consensus, GREETING);
+    validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+    std::thread::sleep(SILENCE);
+    SockRef::from(&socket).attach_filter(&[DROP_ALL]).unwrap();
+    validator.send_messages(ValidatorIndex(2), Lane::Consensus, ["vote".into()]);
+    let [before_count, after_count] = [3_000, 2_000].map(|delay_ms| {
+        std::thread::sleep(Duration::from_millis(delay_ms));
+        getsockopt(&socket, MemoryInfo).unwrap()[libc::SK_MEMINFO_DROPS as usize]
+    });
+    // A network thread that is late lets the connection close, and dials as often.
+    let is_closed = validator.handle.get_connected_peer_count() == 0;
+    let packet_count = after_count - before_count;
+    assert!(packet_count >= 4 || is_closed, "{packet_count} packets");
 }
 
 #[test]

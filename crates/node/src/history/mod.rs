@@ -2,20 +2,20 @@
 
 mod queue;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use delmora_core::message::{SyncContent, SyncPayload, SyncRequest};
-use delmora_core::{Message, build_sync_reply};
-use delmora_network::TokenBucket;
+use delmora_core::message::{SyncContent, SyncRequest};
+use delmora_network::{Lane, Outgoing, TokenBucket};
 use delmora_persistence::LedgerHistory;
 use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
 
 use self::queue::RequestQueue;
+use crate::config::HistoryConfig;
 use crate::log_throttle::LogThrottle;
-use crate::outgoing::encode_message;
 use crate::state::SharedState;
 use crate::threads::{Threads, lower_thread_priority};
 use crate::{Config, Error};
@@ -33,6 +33,7 @@ struct Shared {
     local_requests: RequestQueue,
     /// Served by a thread of their own, so that a slow cold store delays no local read.
     cold_requests: Option<RequestQueue>,
+    config: HistoryConfig,
     byte_budget: Mutex<TokenBucket>,
     throttle: Mutex<LogThrottle>,
     network: delmora_network::Handle,
@@ -52,8 +53,10 @@ impl HistoryServer {
         let server = Self(Arc::new(Shared {
             local_requests: RequestQueue::default(),
             cold_requests: config.cold_store.is_some().then(RequestQueue::default),
+            config: config.history,
+            // Each reply sets the rate of the configuration in force.
             byte_budget: Mutex::new(TokenBucket::new(
-                config.history.max_bytes_per_second,
+                NonZeroU64::MAX,
                 BURST_DURATION,
                 Instant::now(),
             )),
@@ -127,30 +130,30 @@ impl Shared {
                 || (started_at.elapsed() < MAX_READ_DURATION
                     && (!is_local_only || reader.is_slot_local(slot)))
         };
-        let history = LedgerHistory { reader, may_read };
-        let reply = build_sync_reply(
-            &request,
-            &history,
-            reader.get_state().get_configuration().get_parameters(),
-        );
+        let state = reader.get_state();
+        let parameters = state.get_configuration().get_parameters();
+        let reply = LedgerHistory { reader, may_read }.encode_sync_reply(&request, parameters);
         self.state
             .metrics
-            .count_history_request(match reply.payload {
-                SyncPayload::Unavailable => "failed",
-                _ => "served",
+            .count_history_request(match reply.is_unavailable {
+                true => "failed",
+                false => "served",
             });
-        let message = encode_message(vec![peer], &Message::SyncReply(reply));
-        let charged_bytes = message.payload.len().max(MIN_CHARGED_BYTES);
+        let charged_bytes = reply.bytes.len().max(MIN_CHARGED_BYTES);
+        let message = Outgoing {
+            recipients: vec![peer],
+            lane: Lane::Sync,
+            payload: reply.bytes.into(),
+        };
         if let Err(error) = self.network.send_messages([message])
             && let Some(suppressed_count) = self.throttle.lock().admit_message(started_at)
         {
             tracing::warn!(%peer, %error, suppressed_count, "cannot serve history");
         }
-        let deadline = started_at
-            + self
-                .byte_budget
-                .lock()
-                .charge_tokens(charged_bytes, started_at);
+        let mut budget = self.byte_budget.lock();
+        budget.set_rate(self.config.get_bytes_per_second(parameters));
+        let deadline = started_at + budget.charge_tokens(charged_bytes, started_at);
+        drop(budget);
         while !self.state.is_stopping()
             && let Some(delay) = deadline.checked_duration_since(Instant::now())
         {

@@ -121,6 +121,11 @@ impl Archive {
         self.read_slot(slot, Segment::read_block)
     }
 
+    /// Returns `prefix`, followed by the encoding of the `CertifiedBlock` of `slot`.
+    pub fn read_certified_bytes(&self, slot: Slot, prefix: &[u8]) -> Result<Vec<u8>> {
+        Ok((self.read_slot(slot, Segment::read_record)?).encode_certified_block(prefix))
+    }
+
     /// Like [`Self::read_block`], with the offsets of the batches in the copy that was read.
     pub fn locate_block(&self, slot: Slot) -> Result<(FinalizedBlock, BatchOffsets)> {
         self.read_slot(slot, |segment, slot| {

@@ -191,6 +191,11 @@ impl Record {
         )
     }
 
+    /// Returns `prefix`, followed by the encoding of the `CertifiedBlock`.
+    pub fn encode_certified_block(&self, prefix: &[u8]) -> Vec<u8> {
+        self.join_block(prefix, &[&encode_value(&self.summary.certificate)])
+    }
+
     /// Decodes the block, which recomputes every hash in it.
     pub fn decode_block(&self) -> Option<FinalizedBlock> {
         FinalizedBlock::decode(&self.encode_finalized_block()).ok()

@@ -132,6 +132,21 @@ impl LedgerReader {
         self.0.read_block(slot)
     }
 
+    /// Returns `prefix`, followed by the encoding of the `CertifiedBlock` of `slot`. It verifies
+    /// checksums, and spares the hashes of [`Self::read_block`].
+    pub fn read_certified_bytes(&self, slot: Slot, prefix: &[u8]) -> Result<Vec<u8>> {
+        let Some(finalized) = self.0.get_unsynced_block(slot)? else {
+            return self.0.archive.read_certified_bytes(slot, prefix);
+        };
+        let certified = (&finalized.block, &finalized.certificate);
+        let encode = || {
+            let mut bytes = Vec::with_capacity(prefix.len() + borsh::object_length(&certified)?);
+            bytes.extend_from_slice(prefix);
+            borsh::to_writer(&mut bytes, &certified).map(|()| bytes)
+        };
+        Ok(encode().expect("sequence lengths fit in u32"))
+    }
+
     /// Returns the header, certificate, link and execution summary of `slot`, without reading its batches.
     pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
         self.0.read_summary(slot)

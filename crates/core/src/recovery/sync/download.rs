@@ -14,14 +14,29 @@ use crate::{Event, Message};
 
 /// The window starts at this many pieces and grows with each reply, since the link rate is unknown.
 const INITIAL_PIECE_COUNT: usize = 16;
+/// A reply beyond [`SyncReply::MAX_BYTES`] gets the time that this rate needs, on top of its timeout.
+const MIN_REPLY_BYTES_PER_MS: usize = 32_000;
 
-/// Splits push received pieces out of a window of `max_piece_count`. This many keep their payload.
-const fn get_max_buffered_count(max_piece_count: usize) -> usize {
-    max_piece_count * 3 / 2 + 1
+/// The limits on the pieces that are requested or wait for their turn. One piece is always allowed.
+#[derive(Clone, Copy)]
+pub(super) struct WindowLimits {
+    pub piece_count: usize,
+    pub byte_count: usize,
 }
 
-pub(super) const fn get_max_buffered_bytes(max_piece_count: usize) -> usize {
-    get_max_buffered_count(max_piece_count) * SyncReply::MAX_BYTES
+impl WindowLimits {
+    /// Returns the limits for `piece_count` pieces of [`SyncReply::MAX_BYTES`], or fewer larger ones.
+    pub const fn from_piece_count(piece_count: usize) -> Self {
+        Self {
+            piece_count,
+            byte_count: piece_count * SyncReply::MAX_BYTES,
+        }
+    }
+
+    /// Splits push received pieces out of the window. They keep their payloads up to this total.
+    pub const fn get_max_buffered_bytes(self) -> usize {
+        self.byte_count * 3 / 2 + SyncReply::MAX_BYTES
+    }
 }
 
 enum PieceState {
@@ -32,6 +47,7 @@ enum PieceState {
     Received {
         peer: ValidatorIndex,
         payload: SyncPayload,
+        byte_count: usize,
     },
 }
 
@@ -48,6 +64,7 @@ struct SentRequest {
     request: SyncRequest,
     attempt: u32,
     sent_ms: u64,
+    expected_bytes: usize,
     /// Set at the timeout, when its piece goes to another peer. A late reply counts until then.
     retain_until_ms: Option<u64>,
 }
@@ -56,7 +73,9 @@ pub(super) struct Download {
     /// In the order in which they are needed.
     pieces: VecDeque<Piece>,
     window_piece_count: usize,
-    max_piece_count: usize,
+    limits: WindowLimits,
+    /// The expected size of a reply. It follows a larger one at once, and a smaller one gradually.
+    piece_bytes: Option<usize>,
     /// The slots that are expected to fit in one reply.
     request_slot_count: u64,
     /// The pieces count records of the permanent log, not slots.
@@ -69,11 +88,12 @@ pub(super) struct Download {
 
 impl Download {
     /// `seed` is random, and differs between downloads.
-    pub fn new(seed: u64, max_piece_count: usize) -> Self {
+    pub fn new(seed: u64, limits: WindowLimits) -> Self {
         Self {
             pieces: VecDeque::new(),
-            window_piece_count: INITIAL_PIECE_COUNT.min(max_piece_count),
-            max_piece_count,
+            window_piece_count: INITIAL_PIECE_COUNT.min(limits.piece_count),
+            limits,
+            piece_bytes: None,
             request_slot_count: 1,
             has_record_numbers: false,
             requests: BTreeMap::new(),
@@ -83,10 +103,9 @@ impl Download {
         }
     }
 
-    /// Pieces that have arrived beyond a lower limit stay.
-    pub fn set_max_piece_count(&mut self, max_piece_count: usize) {
-        self.max_piece_count = max_piece_count;
-        self.window_piece_count = self.window_piece_count.min(max_piece_count);
+    pub fn set_limits(&mut self, limits: WindowLimits) {
+        self.limits = limits;
+        self.window_piece_count = self.window_piece_count.min(limits.piece_count);
     }
 
     pub fn create_request_id(&mut self) -> u64 {
@@ -161,11 +180,20 @@ impl Download {
         piece.slot_count = slot_count;
         let rest_last = piece.last.saturating_sub(slot_count);
         self.insert_piece(index + 1, rest_last, rest_count);
-        if let Some(piece) = self
-            .pieces
-            .get_mut(get_max_buffered_count(self.max_piece_count))
-        {
-            piece.state = PieceState::Queued;
+    }
+
+    /// Queues the received pieces again that exceed the buffer, except the one that is needed first.
+    fn discard_excess_payloads(&mut self) {
+        let mut buffered_bytes = 0;
+        for piece in &mut self.pieces {
+            if let PieceState::Received { byte_count, .. } = piece.state {
+                match buffered_bytes > 0
+                    && buffered_bytes + byte_count > self.limits.get_max_buffered_bytes()
+                {
+                    true => piece.state = PieceState::Queued,
+                    false => buffered_bytes += byte_count,
+                }
+            }
         }
     }
 
@@ -206,10 +234,11 @@ impl Download {
         };
 
         let latency_ms = now_ms - sent_ms;
-        let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail") as u64;
+        let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail");
         let max_bytes = SyncReply::get_max_bytes(context.get_parameters()) as u64;
-        let fitting_count =
-            (max_bytes * 7 / 8 * slot_count / byte_count).clamp(1, SyncRequest::MAX_SLOT_COUNT);
+        let fitting_count = (max_bytes * 7 / 8 * slot_count / byte_count as u64)
+            .clamp(1, SyncRequest::MAX_SLOT_COUNT);
+        self.piece_bytes = Some(byte_count.max(byte_count.midpoint(self.piece_bytes.unwrap_or(0))));
         // A reply that could have been longer counts as slower.
         let possible_count = fitting_count.clamp(slot_count, request.slot_count);
         self.sources
@@ -219,7 +248,7 @@ impl Download {
             self.request_slot_count = self.request_slot_count.max(4 * slot_count);
         }
         self.request_slot_count = self.request_slot_count.min(fitting_count);
-        self.window_piece_count = self.max_piece_count.min(self.window_piece_count + 1);
+        self.window_piece_count = (self.limits.piece_count).min(self.window_piece_count + 1);
 
         let has_same_numbers =
             (request.content == SyncContent::PermanentRecords) == self.has_record_numbers;
@@ -230,7 +259,12 @@ impl Download {
                 && !matches!(piece.state, PieceState::Received { .. })
         })?;
         self.split_piece(index, slot_count);
-        self.pieces[index].state = PieceState::Received { peer, payload };
+        self.pieces[index].state = PieceState::Received {
+            peer,
+            payload,
+            byte_count,
+        };
+        self.discard_excess_payloads();
         self.pieces[index].get_payload()
     }
 
@@ -238,7 +272,9 @@ impl Download {
     pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox, content: SyncContent) {
         self.time_out_requests(context, outbox);
         let now_ms = context.now.monotonic_ms;
-        for index in 0..self.window_piece_count {
+        let expected_bytes = (self.piece_bytes).unwrap_or(context.get_parameters().max_block_bytes);
+        let piece_count = (self.limits.byte_count / expected_bytes).max(1);
+        for index in 0..piece_count.min(self.window_piece_count) {
             let (last, attempt) = match self.pieces.get(index) {
                 Some(&Piece {
                     last,
@@ -270,6 +306,7 @@ impl Download {
                 request,
                 attempt,
                 sent_ms: now_ms,
+                expected_bytes,
                 retain_until_ms: None,
             };
             outbox.timers.advance_timer(
@@ -332,6 +369,7 @@ impl SentRequest {
             round_trip_ms: context.peers.get_round_trip_ms(self.peer),
             median_latency_ms: sources.median_latency_ms,
         });
-        self.sent_ms + timeout_ms
+        let excess_bytes = self.expected_bytes.saturating_sub(SyncReply::MAX_BYTES);
+        self.sent_ms + timeout_ms + (excess_bytes / MIN_REPLY_BYTES_PER_MS) as u64
     }
 }

@@ -4,7 +4,7 @@
 use delmora_types::{FinalizedBlock, Gap, GapContent, Hash, IndexUpdate, PermanentRecord, Slot};
 
 use super::chain_hash_query::ChainHashQuery;
-use super::download::Download;
+use super::download::{Download, WindowLimits};
 use crate::context::Context;
 use crate::message::{KeyList, SyncContent, SyncPayload, SyncRequest};
 use crate::outbox::Outbox;
@@ -83,9 +83,9 @@ fn is_before_live_slots(context: &Context, list: &KeyList, live_from_ms: u64) ->
 }
 
 impl GapFill {
-    pub fn new(seed: u64, max_piece_count: usize) -> Self {
+    pub fn new(seed: u64, limits: WindowLimits) -> Self {
         Self {
-            download: Download::new(seed, max_piece_count),
+            download: Download::new(seed, limits),
             remainder: None,
         }
     }

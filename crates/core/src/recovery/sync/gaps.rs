@@ -1,8 +1,9 @@
 //! Assigns the stores' gaps to concurrent fills, and paces the restoration of blocks (R12).
 
+use delmora_types::size_limits::get_max_finalized_block_bytes;
 use delmora_types::{Gap, GapContent, Slot};
 
-use super::download::get_max_buffered_bytes;
+use super::download::WindowLimits;
 use super::gap_fill::GapFill;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -10,22 +11,29 @@ use crate::timers::Timer;
 use crate::{Action, Event, Restoration};
 
 /// About a megabyte each: twice the bandwidth-delay product of 1 Gbit/s and 200 ms.
-const KEY_LIST_PIECE_COUNT: usize = 56;
-const BLOCK_PIECE_COUNT: usize = 8;
+const KEY_LIST_WINDOW: WindowLimits = WindowLimits::from_piece_count(56);
+const BLOCK_WINDOW: WindowLimits = WindowLimits::from_piece_count(5);
 /// For records of the permanent log while the index is complete, and the validator serves clients.
-const BACKGROUND_RECORD_PIECE_COUNT: usize = 2;
+const BACKGROUND_RECORD_WINDOW: WindowLimits = WindowLimits::from_piece_count(2);
 /// Several gaps are filled at once, so that one which no peer can supply does not block the others.
 const BLOCK_FILL_COUNT: usize = 4;
-/// The most that downloaded key lists or permanent records take. A decoded update has 56 bytes for its 36 on the wire.
-pub const MAX_KEY_LIST_BYTES: usize = get_max_buffered_bytes(KEY_LIST_PIECE_COUNT) * 56 / 36;
-/// The most that downloaded old blocks of up to a reply's size take.
-pub const MAX_BLOCK_RESTORATION_BYTES: usize =
-    BLOCK_FILL_COUNT * get_max_buffered_bytes(BLOCK_PIECE_COUNT);
 /// Old blocks take a quarter of a 1 Gbit/s link, and almost none of it while the validator catches up.
 const BLOCK_BYTES_PER_MS: usize = 32_000;
 const CATCH_UP_BLOCK_BYTES_PER_MS: usize = 2_000;
 /// The least that a block is charged, which bounds the rate of certificate checks.
 const MIN_CHARGED_BLOCK_BYTES: usize = 64_000;
+
+/// Returns the most that downloaded key lists or permanent records take. A decoded update has 56
+/// bytes for its 36 on the wire, and the list of one slot is at most 1.2 times its block.
+pub fn get_max_key_list_bytes(max_block_bytes: usize) -> usize {
+    (KEY_LIST_WINDOW.get_max_buffered_bytes()).max(max_block_bytes * 6 / 5) * 56 / 36
+}
+
+/// Returns the most that downloaded old blocks take.
+pub fn get_max_block_restoration_bytes(max_block_bytes: usize) -> usize {
+    let block_bytes = get_max_finalized_block_bytes(max_block_bytes);
+    BLOCK_FILL_COUNT * BLOCK_WINDOW.get_max_buffered_bytes().max(block_bytes)
+}
 
 pub(crate) struct Gaps {
     /// Fetches the key lists and then the permanent log, with one memory limit and one ranking of the peers.
@@ -42,9 +50,9 @@ pub(crate) struct Gaps {
 impl Gaps {
     pub(super) fn new(mut create_seed: impl FnMut() -> u64) -> Self {
         Self {
-            index_fill: GapFill::new(create_seed(), KEY_LIST_PIECE_COUNT),
+            index_fill: GapFill::new(create_seed(), KEY_LIST_WINDOW),
             block_fills: (0..BLOCK_FILL_COUNT)
-                .map(|_| GapFill::new(create_seed(), BLOCK_PIECE_COUNT))
+                .map(|_| GapFill::new(create_seed(), BLOCK_WINDOW))
                 .collect(),
             is_restoring: false,
             next_block_restoration_ms: 0,
@@ -82,18 +90,18 @@ impl Gaps {
         {
             gap.first = gap.first.max(last_version_1_slot.next());
         }
-        let (index_gaps, piece_count) = match (key_list_gaps.is_empty(), logged_gaps.is_empty()) {
-            (false, _) => (key_list_gaps, KEY_LIST_PIECE_COUNT),
+        let (index_gaps, limits) = match (key_list_gaps.is_empty(), logged_gaps.is_empty()) {
+            (false, _) => (key_list_gaps, KEY_LIST_WINDOW),
             (true, is_index_complete) => (
                 select_gaps(|content| content == GapContent::PermanentRecords),
                 match is_index_complete {
-                    true => BACKGROUND_RECORD_PIECE_COUNT,
-                    false => KEY_LIST_PIECE_COUNT,
+                    true => BACKGROUND_RECORD_WINDOW,
+                    false => KEY_LIST_WINDOW,
                 },
             ),
         };
         if !index_gaps.is_empty() {
-            self.index_fill.download.set_max_piece_count(piece_count);
+            self.index_fill.download.set_limits(limits);
         }
         assign_gaps(std::slice::from_mut(&mut self.index_fill), &index_gaps);
         assign_gaps(

@@ -2,7 +2,7 @@
 
 use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
 
-use super::download::Download;
+use super::download::{Download, WindowLimits};
 use crate::chain::iter_slots;
 use crate::context::Context;
 use crate::data::BlockStore;
@@ -12,8 +12,9 @@ use crate::outbox::Outbox;
 /// Slots this close to the peers' finalized slot are completed item by item while peers cache them.
 const NEAR_TIP_SLOTS: u64 = 4;
 /// Full blocks of this total size may be requested or held ahead of the ledger.
-pub const MAX_RANGE_SYNC_BYTES: usize = 64_000_000;
-const MIN_WINDOW_SLOTS: usize = 8;
+const WINDOW_BYTES: usize = 64_000_000;
+/// Large blocks take about five round trips each, and arrive out of order.
+const MIN_WINDOW_SLOTS: usize = 12;
 
 /// Returns the last slot that is fetched whole without first asking for its items.
 pub(in crate::recovery) fn get_last_distant_slot(context: &Context) -> Slot {
@@ -23,13 +24,23 @@ pub(in crate::recovery) fn get_last_distant_slot(context: &Context) -> Slot {
         .saturating_sub(NEAR_TIP_SLOTS)
 }
 
-fn get_window_slot_count(context: &Context) -> usize {
-    (MAX_RANGE_SYNC_BYTES / context.get_parameters().max_block_bytes).max(MIN_WINDOW_SLOTS)
+/// Returns the most that the blocks take which are requested or held ahead of the ledger.
+pub fn get_max_range_sync_bytes(max_block_bytes: usize) -> usize {
+    WINDOW_BYTES.max(MIN_WINDOW_SLOTS * max_block_bytes)
+}
+
+fn get_window_limits(context: &Context) -> WindowLimits {
+    let max_block_bytes = context.get_parameters().max_block_bytes;
+    let byte_count = get_max_range_sync_bytes(max_block_bytes);
+    WindowLimits {
+        piece_count: byte_count / max_block_bytes,
+        byte_count,
+    }
 }
 
 fn is_needed(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {
     let delivered = context.chain.delivered;
-    (delivered.next()..=delivered + get_window_slot_count(context) as u64).contains(&slot)
+    (delivered.next()..=delivered + get_window_limits(context).piece_count as u64).contains(&slot)
         && slot <= context.chain.get_window_end()
         && !blocks.is_complete(slot)
         && !context.is_excluded()
@@ -45,7 +56,7 @@ pub(crate) struct RangeSync {
 impl RangeSync {
     pub(super) fn new(context: &Context, seed: u64) -> Self {
         Self {
-            download: Download::new(seed, get_window_slot_count(context)),
+            download: Download::new(seed, get_window_limits(context)),
             has_missed_tip: false,
         }
     }
@@ -96,6 +107,7 @@ impl RangeSync {
         outbox: &mut Outbox,
     ) {
         let is_needed = |slot| is_needed(context, blocks, slot);
+        self.download.set_limits(get_window_limits(context));
         self.download.retain_pieces(is_needed);
         let last = self.select_last_slot(context);
         for slot in

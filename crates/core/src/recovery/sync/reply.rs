@@ -1,5 +1,6 @@
 //! Builds the reply to a [`SyncRequest`]. Drivers run it off the consensus thread.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
@@ -34,6 +35,15 @@ pub trait History {
 
     /// Returns the state after `slot` or a later one, below `slot + MAX_SAVED_STATE_INTERVAL`.
     fn read_saved_state(&self, slot: Slot) -> Option<Arc<ChainState>>;
+}
+
+/// Returns the default of `history.max_bytes_per_second`. A validator's link must carry the chain's
+/// capacity anyway, and at that rate two servers outpace full blocks.
+pub fn get_default_serving_rate(parameters: &Parameters) -> NonZeroU64 {
+    /// Half of a 1 Gbit/s link.
+    const MIN_BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(64_000_000).unwrap();
+    NonZeroU64::new(parameters.get_capacity_bytes_per_second() as u64)
+        .map_or(MIN_BYTES_PER_SECOND, |rate| rate.max(MIN_BYTES_PER_SECOND))
 }
 
 /// Answers `request` from `history`.

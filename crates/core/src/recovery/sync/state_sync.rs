@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock};
 
-use super::download::Download;
+use super::download::{Download, WindowLimits};
 use super::reply::MAX_SAVED_STATE_INTERVAL;
 use super::state_confirmation::StateConfirmation;
 use crate::context::Context;
@@ -47,7 +47,7 @@ pub(super) struct StateSync {
 impl StateSync {
     pub fn new(seed: u64) -> Self {
         Self {
-            download: Download::new(seed, 1),
+            download: Download::new(seed, WindowLimits::from_piece_count(1)),
             confirmation: None,
         }
     }
