@@ -32,7 +32,10 @@ pub(crate) fn list_memory_budgets(
         ("batch pool", get_max_pool_bytes(max_block_bytes)),
         ("index", options.index.get_max_memory_bytes()),
         ("WAL", MAX_GROUP_BYTES),
-        ("archive", LedgerOptions::MAX_ARCHIVE_MEMORY_BYTES),
+        (
+            "archive",
+            LedgerOptions::get_max_archive_memory_bytes(max_block_bytes),
+        ),
         (
             "block downloads",
             get_max_range_sync_bytes(max_block_bytes) + get_max_block_restoration_bytes(max_block_bytes),
