@@ -414,6 +414,9 @@ impl Connector {
         } = self.remove_handshake(key);
         if let Some(link) = dialed_link {
             self.is_unreachable[link.peer.to_usize()] = true;
+            if self.paths[link.peer.to_usize()].record_failed_dial(Instant::now()) {
+                tracing::warn!(peer = %link.peer, %address, %error, "dials to this peer keep failing");
+            }
             if !is_path_failure(error) {
                 self.start_dialing(link, Instant::now() + REFUSAL_DELAY);
             }

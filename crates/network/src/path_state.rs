@@ -4,7 +4,7 @@
 //! which on a narrow path keeps them late. Such a path's queue can also be empty after a timeout, so
 //! that a new connection looks fast until padding or messages fill it again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::handshake::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 
@@ -18,12 +18,17 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The consecutive fast samples after which a path is no longer slow: 10 s of three lanes. Time
 /// without a connection does not count.
 const FAST_SAMPLE_COUNT: u32 = 30;
+/// A restart of the peer is usually shorter, and is not logged.
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Default)]
 pub(crate) struct PathState {
     /// Since the last authenticated connection, on all lanes.
     dial_count: u32,
     missing_fast_sample_count: u32,
+    /// Set while dials fail.
+    next_warning_at: Option<Instant>,
 }
 
 impl PathState {
@@ -39,8 +44,20 @@ impl PathState {
         }
     }
 
+    /// Returns whether to log the failure.
+    pub fn record_failed_dial(&mut self, now: Instant) -> bool {
+        let is_due = now
+            >= *self
+                .next_warning_at
+                .get_or_insert(now + FIRST_WARNING_DELAY);
+        if is_due {
+            self.next_warning_at = Some(now + WARNING_INTERVAL);
+        }
+        is_due
+    }
+
     pub fn record_connection(&mut self, round_trip: Duration) {
-        self.dial_count = 0;
+        (self.dial_count, self.next_warning_at) = (0, None);
         self.record_round_trip(round_trip);
     }
 
@@ -55,5 +72,22 @@ impl PathState {
     /// A slow path gets no padding, and keeps its doubled timeouts.
     pub fn is_slow(&self) -> bool {
         self.missing_fast_sample_count > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_persistent_dial_failures_are_logged_and_at_a_limited_rate() {
+        let (mut path, start) = (PathState::default(), Instant::now());
+        let fail_dials = |path: &mut PathState, times_s: [u64; 3]| {
+            times_s.map(|time_s| path.record_failed_dial(start + Duration::from_secs(time_s)))
+        };
+        assert_eq!(fail_dials(&mut path, [0, 9, 10]), [false, false, true]);
+        assert_eq!(fail_dials(&mut path, [11, 309, 310]), [false, false, true]);
+        path.record_connection(Duration::ZERO);
+        assert_eq!(fail_dials(&mut path, [700, 701, 710]), [false, false, true]);
     }
 }

@@ -82,7 +82,8 @@ impl ReceiveWindow {
     pub fn is_full(&self) -> bool {
         let used_bytes = self.used_bytes.load(SeqCst);
         used_bytes >= self.get_limit_bytes()
-            || (used_bytes >= MIN_WINDOW_BYTES && self.memory.get_used_bytes() >= self.memory.get_limit_bytes())
+            || (used_bytes >= MIN_WINDOW_BYTES
+                && self.memory.get_used_bytes() >= self.memory.get_limit_bytes())
     }
 
     /// Returns whether one more message, of any permitted size, may be received. If not, the link

@@ -39,7 +39,9 @@ impl StallState {
             self.healthy_at = now;
         }
         let short_timeout = now - self.healthy_at + MIN_TIMEOUT_LEAD.max(state.round_trip);
-        (state.backoff > Some(MIN_TIMEOUT_LEAD) && short_timeout < timeout && timeout <= ACKNOWLEDGEMENT_TIMEOUT)
+        (state.backoff > Some(MIN_TIMEOUT_LEAD)
+            && short_timeout < timeout
+            && timeout <= ACKNOWLEDGEMENT_TIMEOUT)
             .then_some(short_timeout)
     }
 }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use delmora_core::get_default_serving_rate;
 use delmora_storage::{ColdStoreConfig, IndexConfig};
-use delmora_types::{Parameters, ValidatorIndex};
 use delmora_types::governance::{Participant, TrustedConfiguration};
+use delmora_types::{Parameters, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;

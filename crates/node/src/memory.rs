@@ -2,7 +2,8 @@
 
 use delmora_api::{CACHED_BLOCK_BYTES, Limits, SKIPPED_REPEAT_BYTES};
 use delmora_core::{
-    get_max_block_restoration_bytes, get_max_key_list_bytes, get_max_range_sync_bytes, get_max_pool_bytes,
+    get_max_block_restoration_bytes, get_max_key_list_bytes, get_max_pool_bytes,
+    get_max_range_sync_bytes,
 };
 use delmora_network::get_max_message_memory_bytes;
 use delmora_persistence::MAX_GROUP_BYTES;
@@ -19,7 +20,8 @@ pub(crate) fn list_memory_budgets(
     max_block_bytes: usize,
 ) -> [(&'static str, usize); 9] {
     // The API admits no work while key lists are missing.
-    let key_list_bytes = get_max_key_list_bytes(max_block_bytes) + options.index.get_max_load_bytes();
+    let key_list_bytes =
+        get_max_key_list_bytes(max_block_bytes) + options.index.get_max_load_bytes();
     [
         (
             "clients or key lists",
@@ -38,9 +40,13 @@ pub(crate) fn list_memory_budgets(
         ),
         (
             "block downloads",
-            get_max_range_sync_bytes(max_block_bytes) + get_max_block_restoration_bytes(max_block_bytes),
+            get_max_range_sync_bytes(max_block_bytes)
+                + get_max_block_restoration_bytes(max_block_bytes),
         ),
-        ("peer messages", get_max_message_memory_bytes(max_block_bytes)),
+        (
+            "peer messages",
+            get_max_message_memory_bytes(max_block_bytes),
+        ),
         ("fixed", FIXED_BYTES),
     ]
 }
@@ -49,7 +55,7 @@ pub(crate) fn list_memory_budgets(
 mod tests {
     use super::*;
 
-    fn list_default_budgets() -> [(&'static str, usize); 8] {
+    fn list_default_budgets() -> [(&'static str, usize); 9] {
         let max_block_bytes = delmora_types::Parameters::new(0).max_block_bytes;
         list_memory_budgets(
             &Limits::default(),

@@ -34,12 +34,21 @@ fn encode_reply(id: u64, payload: SyncPayload) -> EncodedReply {
 impl LedgerHistory<'_> {
     /// Encodes the result of [`build_sync_reply`]. A block for range sync is passed on as it is
     /// stored, since its recipient checks every hash.
-    pub fn encode_sync_reply(&self, request: &SyncRequest, parameters: &Parameters) -> EncodedReply {
+    pub fn encode_sync_reply(
+        &self,
+        request: &SyncRequest,
+        parameters: &Parameters,
+    ) -> EncodedReply {
         if (request.content, request.slot_count) != (SyncContent::CertifiedBlocks, 1) {
-            return encode_reply(request.id, build_sync_reply(request, self, parameters).payload);
+            return encode_reply(
+                request.id,
+                build_sync_reply(request, self, parameters).payload,
+            );
         }
         let mut prefix = encode_reply(request.id, SyncPayload::CertifiedBlocks(Vec::new())).bytes;
-        let block_count = prefix.last_chunk_mut().expect("an empty list is its length");
+        let block_count = prefix
+            .last_chunk_mut()
+            .expect("an empty list is its length");
         *block_count = 1_u32.to_le_bytes();
         let bytes = (self.get_reader(request.last))
             .and_then(|reader| reader.read_certified_bytes(request.last, &prefix).ok());
@@ -117,7 +126,7 @@ pub fn find_check_scope(reader: &LedgerReader, assertion: &Assertion) -> CheckSc
     }
 }
 
-/// Writes `restoration` into its gap.
+/// Writes `restoration` into its gap. Permanent records then await [`LedgerReader::load_logged_entries`].
 pub fn store_restoration(reader: &LedgerReader, restoration: &Restoration) -> Result<()> {
     match restoration {
         Restoration::Blocks(blocks) => reader.restore_blocks(blocks),

@@ -14,5 +14,7 @@ mod wal_payload;
 pub use finalizer::{BlockStore, Finalizer, LedgerProgress, LedgerTask};
 pub use first_start::log_first_start;
 pub use group_commit::{GroupWriter, MAX_GROUP_BYTES, WalGroup};
-pub use history::{EncodedReply, LedgerHistory, build_gap_report, find_check_scope, store_restoration};
+pub use history::{
+    EncodedReply, LedgerHistory, build_gap_report, find_check_scope, store_restoration,
+};
 pub use restart::{Recovered, RecoveryError, recover_replica, recover_wal};

@@ -157,12 +157,19 @@ impl Processor {
 
     /// Returns the milliseconds until a sync reply leaves. Its thread has a low priority, so it
     /// delays no other work, and a byte budget.
-    pub fn serve_history(&mut self, now_ms: u64, byte_count: u64, key_count: u64, bytes_per_second: u64) -> u64 {
+    pub fn serve_history(
+        &mut self,
+        now_ms: u64,
+        byte_count: u64,
+        key_count: u64,
+        bytes_per_second: u64,
+    ) -> u64 {
         let cost_us = self
             .charge_time(byte_count / HISTORY_BYTES_PER_US + key_count * KEY_LIST_US_PER_TRANSFER);
         let start_us = self.history_idle_us.max(now_ms * 1_000);
         if self.cost_factor > 0 {
-            self.history_idle_us = start_us + cost_us.max(byte_count * 1_000_000 / bytes_per_second);
+            self.history_idle_us =
+                start_us + cost_us.max(byte_count * 1_000_000 / bytes_per_second);
         }
         (start_us + cost_us) / 1_000 - now_ms
     }

@@ -7,13 +7,14 @@ use delmora_types::{Slot, ValidatorIndex};
 
 use crate::{
     BankLoad, Crash, DiskLoss, Fault, Figure, Latency, Limit, Measurement, Misbehavior, Scenario,
-    Simulation, Summary, ValidatorSet, Verdict,
+    Simulation, Summary, TransferSizes, ValidatorSet, Verdict,
 };
 
 const WARMUP_MS: u64 = 4_000;
 const TIMEOUT_MS: u64 = 120_000;
 /// Transfers of this long before the return are the baseline, and later ones get as long to finish.
 const BASELINE_MS: u64 = 10_000;
+const LAG_INTERVAL_MS: u64 = 250;
 
 /// One measurement.
 #[derive(Clone, Debug, clap::Parser)]
@@ -25,6 +26,16 @@ pub struct SyncBenchmarkOptions {
     /// Transfers a second.
     #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(10..))]
     pub rate: u32,
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(200..=4_000))]
+    pub transfer_bytes: u16,
+    /// Banks sign bundles instead of single transfers.
+    #[arg(long)]
+    pub bundles: bool,
+    #[arg(long, default_value_t = 2_000_000)]
+    pub max_block_bytes: usize,
+    /// Each validator's link rate in each direction.
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub link_mbit_s: u64,
     /// Multiplies every CPU cost but admission. 3 matches real machines.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1_000))]
     pub cpu_cost_factor: u64,
@@ -37,8 +48,8 @@ pub struct SyncBenchmarkOptions {
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..4))]
     pub region: u8,
     /// At most the whole region.
-    #[arg(long, default_value_t = 25)]
-    pub laggard_count: usize,
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(1..))]
+    pub laggard_count: u16,
     /// How many of the laggards lose their disks.
     #[arg(long, default_value_t = 5)]
     pub wiped_count: usize,
@@ -53,6 +64,8 @@ pub struct SyncBenchmarkReport {
     pub outage_ms: u64,
     /// From the return until every laggard is within one slot of the tip.
     pub at_tip_ms: u64,
+    /// The slots that the laggards are behind the tip, ascending, every 250 ms until then.
+    pub lag_slots: Vec<Vec<u64>>,
     /// The bytes of all sync replies until then, divided by those of the blocks that were missed.
     pub copy_count: f64,
     /// After a state sync: the bytes that were restored into the laggards' indexes, and the time for that.
@@ -69,8 +82,10 @@ impl SyncBenchmarkOptions {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
         scenario.parameters.deduplication_window_ms = Some(self.deduplication_window_s * 1_000);
         scenario.cpu_cost_factor = self.cpu_cost_factor;
+        scenario.parameters.max_block_bytes = self.max_block_bytes;
+        scenario.link_mbit_s = self.link_mbit_s;
         let region = usize::from(self.region);
-        let laggard_count = self.laggard_count.min(scenario.get_max_faults());
+        let laggard_count = usize::from(self.laggard_count).min(scenario.get_max_faults());
         let laggards: ValidatorSet = scenario
             .get_region_validators(region)
             .iter()
@@ -78,6 +93,12 @@ impl SyncBenchmarkOptions {
             .collect();
         scenario.bank_load = Some(BankLoad {
             transfers_per_second: self.rate.into(),
+            transfer_sizes: TransferSizes {
+                min_bytes: self.transfer_bytes.into(),
+                mean_bytes: self.transfer_bytes.into(),
+                max_bytes: self.transfer_bytes.into(),
+            },
+            has_bundles: self.bundles,
             failing_validators: laggards,
             ..BankLoad::default()
         });
@@ -110,9 +131,17 @@ pub fn run_sync_benchmark(options: &SyncBenchmarkOptions) -> Verdict<SyncBenchma
         simulation.get_now_ms(),
         simulation.sync_traffic.served_bytes,
     );
-    let mut load_interval_ms = None;
+    let (mut load_interval_ms, mut lag_slots) = (None, Vec::new());
     let at_tip_ms =
         simulation.run_until("the laggards reach the tip", TIMEOUT_MS, |simulation| {
+            if simulation.get_now_ms() >= return_ms + lag_slots.len() as u64 * LAG_INTERVAL_MS {
+                let measure_lag = |laggard: ValidatorIndex| {
+                    simulation.get_tip().0 - simulation.get_lowest_finalized(laggard.into()).0
+                };
+                let mut lags = Vec::from_iter(laggards.iter().map(measure_lag));
+                lags.sort_unstable();
+                lag_slots.push(lags);
+            }
             let is_loading = |laggard: ValidatorIndex| {
                 (simulation.get_report(laggard))
                     .is_some_and(|report| report.missing_key_list_count > 0)
@@ -135,6 +164,7 @@ pub fn run_sync_benchmark(options: &SyncBenchmarkOptions) -> Verdict<SyncBenchma
     Ok(SyncBenchmarkReport {
         outage_ms: options.outage_s * 1_000,
         at_tip_ms,
+        lag_slots,
         copy_count: (traffic.served_bytes - earlier_bytes) as f64
             / (missed_bytes * laggards.len()) as f64,
         index_load: load_interval_ms.map(|interval_ms| {
@@ -183,6 +213,16 @@ impl fmt::Display for SyncBenchmarkReport {
             formatter,
             "At the tip: {at_tip_ms} ms, {copy_count:.2} copies, {timeout_count} timeouts"
         )?;
+        writeln!(
+            formatter,
+            "Slots behind, lowest/median/highest, every {LAG_INTERVAL_MS} ms:"
+        )?;
+        for lags in &self.lag_slots {
+            let [lowest, median, highest] =
+                [0, lags.len() / 2, lags.len() - 1].map(|index| lags[index]);
+            write!(formatter, " {lowest}/{median}/{highest}")?;
+        }
+        writeln!(formatter)?;
         if let Some((byte_count, duration_ms)) = index_load {
             let (megabytes, rate) = (byte_count / 1_000_000, byte_count / 1_000 / duration_ms);
             writeln!(

@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 
 use delmora_core::message::{SyncPayload, SyncRequest};
-use delmora_core::{GapReport, Input, Message, Restoration, VerifiedState, build_sync_reply, get_default_serving_rate};
+use delmora_core::{
+    GapReport, Input, Message, Restoration, VerifiedState, build_sync_reply,
+    get_default_serving_rate,
+};
 use delmora_persistence::{LedgerHistory, LedgerTask, build_gap_report, store_restoration};
 use delmora_types::{IndexEntry, IndexUpdate, Slot, ValidatorIndex};
 use rustc_hash::FxHashSet;
@@ -80,7 +83,8 @@ impl Simulation {
         let reply = match &self.get_ledger_reader(node) {
             Some(reader) => {
                 let may_read = &|_| true;
-                let reply = LedgerHistory { reader, may_read }.encode_sync_reply(&request, parameters);
+                let reply =
+                    LedgerHistory { reader, may_read }.encode_sync_reply(&request, parameters);
                 match borsh::from_slice(&reply.bytes) {
                     Ok(Message::SyncReply(reply)) => reply,
                     other => panic!("node {node} encodes {other:?} for {request:?}"),
@@ -108,9 +112,12 @@ impl Simulation {
                 .sum(),
             _ => 0,
         };
-        let delay_ms = self.nodes[node]
-            .processor
-            .serve_history(now_ms, byte_count, key_count, bytes_per_second);
+        let delay_ms = self.nodes[node].processor.serve_history(
+            now_ms,
+            byte_count,
+            key_count,
+            bytes_per_second,
+        );
         self.schedule_work(
             node,
             delay_ms,
@@ -248,10 +255,13 @@ impl Simulation {
         node: NodeIndex,
         restoration: &Restoration,
     ) -> Verdict {
-        match self
-            .get_ledger_reader(node)
-            .map(|reader| store_restoration(&reader, restoration))
-        {
+        match self.get_ledger_reader(node).map(|reader| {
+            store_restoration(&reader, restoration)?;
+            match restoration {
+                Restoration::PermanentRecords { .. } => reader.load_logged_entries(),
+                _ => Ok(()),
+            }
+        }) {
             Some(Ok(())) => {}
             Some(Err(error)) => self.trace(format_args!("v{node} fails to restore: {error}")),
             None => self.nodes[node].disk.shrink_model_gaps(restoration),

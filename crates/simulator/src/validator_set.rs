@@ -1,42 +1,52 @@
 //! A copyable set of validators.
 
 use std::ops::{BitOr, Range, Sub};
-use std::{fmt, iter};
+use std::{array, fmt, iter};
 
 use delmora_types::ValidatorIndex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+const WORD_BITS: usize = u64::BITS as usize;
+
 /// A set of validator indexes below [`ValidatorSet::CAPACITY`].
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct ValidatorSet(u128);
+pub struct ValidatorSet([u64; ValidatorSet::CAPACITY / WORD_BITS]);
 
 impl ValidatorSet {
     /// The largest network that the simulator runs.
-    pub const CAPACITY: usize = 128;
+    pub const CAPACITY: usize = 448;
 
     pub fn contains(self, validator: ValidatorIndex) -> bool {
-        self.0 >> validator.0 & 1 == 1
+        let index = validator.to_usize();
+        self.0[index / WORD_BITS] >> (index % WORD_BITS) & 1 == 1
     }
 
     pub fn insert(&mut self, validator: ValidatorIndex) {
-        self.0 |= 1 << validator.0;
+        let index = validator.to_usize();
+        self.0[index / WORD_BITS] |= 1 << (index % WORD_BITS);
     }
 
     pub fn len(self) -> usize {
-        self.0.count_ones() as usize
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
     pub fn is_empty(self) -> bool {
-        self.0 == 0
+        self == Self::default()
     }
 
     /// Iterates in ascending order.
     pub fn iter(self) -> impl Iterator<Item = ValidatorIndex> + Clone {
-        let clear_lowest_bit = |bits: &u128| Some(bits & bits.wrapping_sub(1));
-        iter::successors(Some(self.0), clear_lowest_bit)
-            .take_while(|bits| *bits != 0)
-            .map(|bits| ValidatorIndex(bits.trailing_zeros() as u16))
+        let (mut words, mut word_index) = (self.0, 0);
+        iter::from_fn(move || {
+            while *words.get(word_index)? == 0 {
+                word_index += 1;
+            }
+            let word = &mut words[word_index];
+            let index = word_index * WORD_BITS + word.trailing_zeros() as usize;
+            *word &= *word - 1;
+            Some(ValidatorIndex(index as u16))
+        })
     }
 
     /// Returns `count` random members, or all members if there are fewer.
@@ -55,17 +65,17 @@ impl ValidatorSet {
 
 impl FromIterator<ValidatorIndex> for ValidatorSet {
     fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(validators: I) -> Self {
-        Self(
-            validators
-                .into_iter()
-                .fold(0, |bits, validator| bits | 1 << validator.0),
-        )
+        let mut set = Self::default();
+        for validator in validators {
+            set.insert(validator);
+        }
+        set
     }
 }
 
 impl From<ValidatorIndex> for ValidatorSet {
     fn from(validator: ValidatorIndex) -> Self {
-        Self(1 << validator.0)
+        Self::from_iter([validator])
     }
 }
 
@@ -79,7 +89,7 @@ impl BitOr for ValidatorSet {
     type Output = Self;
 
     fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        Self(array::from_fn(|index| self.0[index] | other.0[index]))
     }
 }
 
@@ -87,7 +97,7 @@ impl Sub for ValidatorSet {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
+        Self(array::from_fn(|index| self.0[index] & !other.0[index]))
     }
 }
 

@@ -196,7 +196,7 @@ pub fn get_send_state(socket: &impl AsFd) -> io::Result<SendState> {
             || fields[UNSENT_BYTES_INDEX] > 0,
         is_recovering: congestion_state >= TCP_CA_RECOVERY,
         backoff: (timeout_count > 0)
-.then(|| Duration::from_micros(fields[RETRANSMISSION_TIMEOUT_US_INDEX].into())),
+            .then(|| Duration::from_micros(fields[RETRANSMISSION_TIMEOUT_US_INDEX].into())),
         round_trip: Duration::from_micros(fields[ROUND_TRIP_US_INDEX].into()),
     })
 }

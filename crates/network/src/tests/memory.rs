@@ -85,7 +85,8 @@ fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
     };
     assert_bounded();
     wait_until("the messages beyond the budget are in files", || {
-        measure_spilled_bytes(&cluster) == (FAULTY_PEER_COUNT - OCCUPYING_PEER_COUNT) * (LONG_MESSAGE_BYTES - 1)
+        measure_spilled_bytes(&cluster)
+            == (FAULTY_PEER_COUNT - OCCUPYING_PEER_COUNT) * (LONG_MESSAGE_BYTES - 1)
     });
 
     // Complete messages that wait for their turn take no more.
@@ -152,7 +153,8 @@ fn a_window_is_small_while_the_budget_is_used_up() {
 #[test]
 fn a_message_that_cannot_be_spilled_is_followed_by_a_reset() {
     let cluster = Cluster::with_validator_count(2 + OCCUPYING_PEER_COUNT);
-    let ([mut receiver, mut sender], _peers) = start_with_faulty_peers(&cluster, OCCUPYING_PEER_COUNT);
+    let ([mut receiver, mut sender], _peers) =
+        start_with_faulty_peers(&cluster, OCCUPYING_PEER_COUNT);
     std::fs::remove_dir(&cluster.spill_directory).unwrap();
     sender.send_messages(
         receiver.index,

@@ -147,6 +147,7 @@ pub fn run_benchmark(arguments: &Arguments) {
                 log = record.previous;
             }
             (reader.restore_permanent_records(last_number, &records)).unwrap();
+            reader.load_logged_entries().unwrap();
         }
         peers.join().unwrap()
     });

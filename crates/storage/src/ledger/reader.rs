@@ -178,8 +178,12 @@ impl LedgerReader {
         last_number: u64,
         records: &[PermanentRecord],
     ) -> Result<()> {
-        self.0.log.restore_records(last_number, records)?;
-        // Execution may wait for these entries, and the background refill pauses between its steps.
+        self.0.log.restore_records(last_number, records)
+    }
+
+    /// Loads the entries that the index lacks and the permanent log has. Execution may wait for
+    /// them, and the background refill pauses between its steps.
+    pub fn load_logged_entries(&self) -> Result<()> {
         while self.0.index.refill_from_log(&*self.0)?.is_some() {}
         Ok(())
     }

@@ -150,7 +150,11 @@ impl PermanentLogStore {
         while let Some(gap) = self.find_gap()
             && let Some(skipped_count) = last_number.checked_sub(gap.last_number)
             && let Some(needed @ [newest, ..]) = records.get(skipped_count as usize..)
-            && newest.compute_log().head == gap.last_hash
+            // A record states the hash of the one before, which spares hashing that.
+            && match skipped_count.checked_sub(1) {
+                Some(index) => records[index as usize].previous.head,
+                None => newest.compute_log().head,
+            } == gap.last_hash
         {
             let needed = needed
                 .iter()

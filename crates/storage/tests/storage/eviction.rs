@@ -459,6 +459,7 @@ fn skip_slots_of_fork(machine: &Machine) -> Ledger {
         .load_key_lists(Slot(1)..=Slot(41), 0, &updates)
         .unwrap();
     (reader.restore_permanent_records(41, &CHAIN.list_records(1..=41))).unwrap();
+    reader.load_logged_entries().unwrap();
     CHAIN.append_through(&mut ledger, 100).unwrap();
     run_tasks(&ledger, 2);
     assert!(!reader.is_slot_local(Slot(1)));

@@ -140,8 +140,9 @@ impl ModelChain {
     pub fn serve_gap(&self, reader: &LedgerReader, gap: Gap) -> Result<()> {
         let first = gap.first.max(gap.last.saturating_sub(2));
         if gap.content == GapContent::PermanentRecords {
-            return reader
-                .restore_permanent_records(gap.last.0, &self.list_records(first.0..=gap.last.0));
+            reader
+                .restore_permanent_records(gap.last.0, &self.list_records(first.0..=gap.last.0))?;
+            return reader.load_logged_entries();
         }
         assert!(
             gap.last_chain_hash

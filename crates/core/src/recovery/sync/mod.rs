@@ -15,9 +15,9 @@ use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
 
 use self::gaps::Gaps;
 pub use self::gaps::{get_max_block_restoration_bytes, get_max_key_list_bytes};
-pub use self::range_sync::get_max_range_sync_bytes;
 use self::range_sync::RangeSync;
 pub(super) use self::range_sync::get_last_distant_slot;
+pub use self::range_sync::get_max_range_sync_bytes;
 pub use self::reply::{History, build_sync_reply, get_default_serving_rate};
 use self::state_sync::StateSync;
 use crate::VerifiedState;
