@@ -16,7 +16,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
 | [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
 | [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
-| [KB272](kb272-kernel-receive-buffers.md) | Faulty peers fill kernel buffers | Partly fixed | A link carries 2 to 4 MiB in a round trip | Locked buffers cut 3,168 MiB to 396. Four further options were not built |
 | [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
 | [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
@@ -47,7 +46,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB17](kb17-long-recheck.md) | A recheck of 12 hours after 0.2.0 | Gone with the recheck | Such an index is rebuilt |
 | [KB18](kb18-lookups-that-never-finish.md) | Slow lookups never finished | Fixed † | None recorded |
 | [KB19](kb19-slow-headers-hold-a-python-call.md) | Slow headers held a Python call | Fixed | A response below 100 kB/s can fail |
-| [KB20](kb20-memory-of-faulty-peers.md) | Faulty peers added memory | Fixed; see KB272 | One thread; temporary files |
+| [KB20](kb20-memory-of-faulty-peers.md) | Faulty peers added memory | Fixed | One thread; temporary files |
 | [KB21](kb21-clock-step-at-restart.md) | A lasting clock step enters the chain | Fixed † | A clock step, or a boot after an hour, needs operators |
 | [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid revocation lists, readable keys, handshakes | Fixed | Every issuer needs a complete list |
 | [KB23](kb23-unsafe-settings.md) | Three operator mistakes | Fixed † | A duplicate key costs 30 s and a floor; a resumption needs a new key |
@@ -209,6 +208,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB260](kb260-full-disk-counts-as-a-signer.md) | A full disk counted as a signer | Fixed | A validator with a failing archive loses its views |
 | [KB261](kb261-approvers-of-a-scheduled-set.md) | `propose` stated the old quorum | Fixed | None |
 | [KB271](kb271-unwritten-messages-on-a-hung-disk.md) | Messages for a hung disk were unbounded | Fixed | A burst far ahead of the disk is sent again |
+| [KB272](kb272-kernel-receive-buffers.md) | Faulty peers filled kernel buffers | Fixed † | A link carries 2 to 4 MiB in a round trip |
 | [KB273](kb273-deferral-in-the-future.md) | A clock step prolonged a deferral | Fixed | Two origins can then seal one transfer |
 | [KB280](kb280-rows-that-exchange-ids.md) | Rows exchanged their ids | Fixed | Such a file needs ids |
 | [KB281](kb281-paid-row-is-rejected.md) | A paid row was `rejected` | Fixed † | One lookup for each such row |

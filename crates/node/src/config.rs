@@ -67,7 +67,8 @@ pub struct HistoryConfig {
 }
 
 impl HistoryConfig {
-    pub(crate) fn get_bytes_per_second(&self, parameters: &Parameters) -> NonZeroU64 {
+    /// Returns the rate that applies under `parameters`.
+    pub fn get_bytes_per_second(&self, parameters: &Parameters) -> NonZeroU64 {
         (self.max_bytes_per_second).unwrap_or_else(|| get_default_serving_rate(parameters))
     }
 }

@@ -189,7 +189,7 @@ impl SyncBenchmarkReport {
         let [before_ms, during_ms] = self.latencies.map(|latency| latency.p99_ms as f64);
         [
             (
-                Limit(Figure::AtTipMs, (self.outage_ms / 15) as f64),
+                Limit(Figure::AtTipMs, (self.outage_ms / 30) as f64),
                 self.at_tip_ms as f64,
             ),
             (Limit(Figure::CopyCount, 1.2), self.copy_count),

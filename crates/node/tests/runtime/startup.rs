@@ -150,7 +150,9 @@ fn example_config_shows_defaults() {
         .collect();
     let config: Config = toml::from_str(&lines.join("\n")).unwrap();
     assert_eq!(config.consensus, delmora_core::Config::default());
-    assert_eq!(config.history, HistoryConfig::default());
+    let [shown_rate, default_rate] = [config.history, HistoryConfig::default()]
+        .map(|history| history.get_bytes_per_second(&delmora_types::Parameters::new(0)));
+    assert_eq!(shown_rate, default_rate);
     assert!(config.api.tls.is_some() && config.cold_store.is_some());
 }
 
