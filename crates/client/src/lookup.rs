@@ -12,6 +12,7 @@ use delmora_types::clock::get_unix_time_ms;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use self::parts::Parts;
 use crate::connection::apply_timeout;
@@ -22,14 +23,19 @@ use crate::id_state::IdState;
 use crate::pool::Pool;
 use crate::result_verifier::ResultVerifier;
 use crate::results::decode_results;
-use crate::tip::wait_for_stated_tip;
+use crate::tip::is_stated_tip;
 use crate::{Error, LookupKey};
+
+/// How long the first validator has to state that it is current, before the others are asked.
+const TIP_STATUS_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What the requests of one lookup share.
 #[derive(Default)]
 pub(crate) struct LookupContext {
     /// The endpoints that timed out. They are not awaited again, unless they then answer.
     hung_endpoints: Mutex<Vec<EndpointIndex>>,
+    /// The endpoints that have stated that they are at the tip.
+    current_endpoints: Mutex<Vec<EndpointIndex>>,
 }
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
@@ -63,6 +69,7 @@ async fn ask_others(
         .filter(|&index| !lookups[index].is_complete())
         .collect();
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
+    let answered_at = tokio::time::Instant::now();
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     let mut missing_count = max_faults;
     let ask_within = async |endpoint, timeout| {
@@ -72,9 +79,10 @@ async fn ask_others(
         )
     };
     let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
-    let (mut answering_endpoints, mut late_endpoints) = (vec![first], Vec::new());
-    let mut alternatives = (pool.list_alternatives(first).into_iter())
-        .filter(|endpoint| !context.hung_endpoints.lock().contains(endpoint));
+    let mut answering_endpoints = vec![first];
+    let mut open_endpoints = pool.list_alternatives(first);
+    open_endpoints.retain(|endpoint| !context.hung_endpoints.lock().contains(endpoint));
+    let mut alternatives = open_endpoints.clone().into_iter();
     let mut requests: FuturesUnordered<_> = alternatives
         .by_ref()
         .take(missing_count + missing_count.div_ceil(2))
@@ -94,6 +102,9 @@ async fn ask_others(
         let Some((endpoint, result)) = requests.next().await else {
             break;
         };
+        if !matches!(result, Err(RequestError::Timeout(_))) {
+            open_endpoints.retain(|other| *other != endpoint);
+        }
         match result {
             Ok(answers) => {
                 missing_count = missing_count.saturating_sub(1);
@@ -106,13 +117,13 @@ async fn ask_others(
                 pool.record_failure(endpoint, &error);
                 if matches!(error, RequestError::Timeout(_)) {
                     context.hung_endpoints.lock().push(endpoint);
-                    late_endpoints.push(endpoint);
                 }
                 requests.extend(alternatives.next().map(ask_endpoint));
             }
         }
     }
-    // If those that answered lag, the only current validator may be among those that timed out. A current
+    drop(requests);
+    // If those that answered lag, the only current validator may be among the others. A current
     // one has an answer for a deadline that has passed, so then `f + 1` must state that they are current.
     let settled_ms = get_unix_time_ms().saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
     let has_only_lagging_answers = |lookups: &[IdState], current_count: usize| {
@@ -123,13 +134,29 @@ async fn ask_others(
                 && matches!(lookup, IdState::Unknown)
         })
     };
-    let mut late_requests: FuturesUnordered<_> = (late_endpoints.into_iter())
-        .map(|endpoint| ask_within(endpoint, pool.read_timeout))
-        .collect();
-    // It may have caught up since its first answer.
+    let ask_late = async |endpoint| {
+        sleep(TIP_STATUS_TIMEOUT).await;
+        ask_within(endpoint, pool.read_timeout).await
+    };
+    let mut late_requests: FuturesUnordered<_> = open_endpoints.into_iter().map(ask_late).collect();
     let ask_when_current = async |endpoint| {
-        wait_for_stated_tip(pool, endpoint).await;
-        ask_endpoint(endpoint).await
+        if context.current_endpoints.lock().contains(&endpoint) {
+            return (endpoint, Ok(Vec::new()));
+        }
+        let mut is_outdated = endpoint != first || answered_at.elapsed() > TIP_STATUS_TIMEOUT;
+        if endpoint != first {
+            sleep(TIP_STATUS_TIMEOUT).await;
+        }
+        while !is_stated_tip(pool, endpoint).await {
+            is_outdated = true;
+            sleep(TIP_STATUS_TIMEOUT).await;
+        }
+        context.current_endpoints.lock().push(endpoint);
+        match is_outdated {
+            // It may have caught up since its first answer.
+            true => ask_endpoint(endpoint).await,
+            false => (endpoint, Ok(Vec::new())),
+        }
     };
     let mut repeated_requests: FuturesUnordered<_> = answering_endpoints
         .into_iter()

@@ -60,19 +60,10 @@ fn is_at_tip(status: &Status, configuration: &Configuration) -> bool {
     })
 }
 
-/// Returns once `endpoint` states that it is at the tip of the chain. It has no timeout.
-pub(crate) async fn wait_for_stated_tip(pool: &Pool, endpoint: EndpointIndex) {
-    loop {
-        let (status, configuration) = (
-            pool.connections[endpoint].get_status().await,
-            pool.verifier.get_configuration(),
-        );
-        if status.is_ok_and(|status| is_at_tip(&status, &configuration)) {
-            return;
-        }
-        let interval_ms = configuration.get_parameters().slot_interval_ms;
-        sleep(Duration::from_millis(interval_ms)).await;
-    }
+/// Returns whether `endpoint` states that it is at the tip of the chain. It has no timeout.
+pub(crate) async fn is_stated_tip(pool: &Pool, endpoint: EndpointIndex) -> bool {
+    let status = pool.connections[endpoint].get_status().await;
+    status.is_ok_and(|status| is_at_tip(&status, &pool.verifier.get_configuration()))
 }
 
 /// Returns the highest tip once one is stamped after `start_ms`, or every endpoint has answered or failed.
