@@ -1,7 +1,7 @@
 //! A participant's side of the key generation (G4).
 
+use delmora_types::Slot;
 use delmora_types::governance::{GovernanceRecord, ValidatorAction};
-use delmora_types::{Configuration, Slot};
 
 use crate::context::Context;
 use crate::job::Task;
@@ -19,8 +19,8 @@ pub(crate) struct KeyGeneration {
     attempt_count: usize,
 }
 
-/// Returns whether a quorum of the next set responds and can sign now. A review or a reveal can
-/// schedule that set together with reviews of any age, so neither is sent otherwise.
+/// Returns whether a quorum of the next set and its fault margin respond and can sign now. A review or
+/// a reveal can schedule that set together with reviews of any age, so neither is sent otherwise.
 fn is_next_quorum_active(context: &Context) -> bool {
     let Some(change) = context.chain.state.get_governance().get_validator_change() else {
         return false;
@@ -35,7 +35,7 @@ fn is_next_quorum_active(context: &Context) -> bool {
                     || !peers.get_status(index).is_some_and(Status::is_active)
             }
         });
-    inactive.count() <= Configuration::compute_max_faults(participants.len())
+    inactive.count() <= change.get_max_absent_count()
         || context.config.is_mutated(Mutation::DealBelowFloor)
 }
 

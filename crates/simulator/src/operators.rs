@@ -49,6 +49,8 @@ pub enum PlannedChange {
         added_count: usize,
         removed_count: usize,
     },
+    /// Replaces every validator, and requires a fault margin of the new set.
+    ReplaceAllWithMargin(u32),
     /// Removes random validators, until the set just tolerates the scenario's faults.
     ShrinkValidators,
     RemoveValidator(ValidatorIndex),
@@ -246,6 +248,14 @@ impl Simulation {
                 import_allowance: Some(import_allowance),
             },
             PlannedChange::RemoveValidator(index) => Operation::RemoveValidator { index },
+            PlannedChange::ReplaceAllWithMargin(fault_margin) => {
+                let mut operations = self.choose_operations(PlannedChange::ReplaceValidators {
+                    added_count: validators.len(),
+                    removed_count: validators.len(),
+                });
+                operations.push(Operation::RequireFaultMargin { fault_margin });
+                return operations;
+            }
             PlannedChange::CancelValidatorChange => Operation::CancelValidatorChange,
             PlannedChange::ShrinkValidators => {
                 let spare_count = validators.len() - (3 * self.scenario.get_max_faults() + 1);
@@ -315,6 +325,7 @@ impl Simulation {
                     && matches!(
                         change,
                         PlannedChange::ReplaceValidators { .. }
+                            | PlannedChange::ReplaceAllWithMargin(_)
                             | PlannedChange::RemoveValidator(_)
                             | PlannedChange::ShrinkValidators
                             | PlannedChange::MoveValidator

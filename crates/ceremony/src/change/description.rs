@@ -1,6 +1,6 @@
 //! A change in plain words, built only from its signed fields and a proved configuration.
 
-use delmora_types::governance::Operation;
+use delmora_types::governance::{Change, Operation};
 use delmora_types::{Configuration, MemberId, ValidatorIndex};
 use jiff::{SignedDuration, Timestamp};
 
@@ -144,6 +144,9 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
             describe_validator(*index, baseline),
             describe_location(region, address)
         ),
+        Operation::RequireFaultMargin { fault_margin } => format!(
+            "Keep the present set until a quorum of the new one and {fault_margin} more of it run."
+        ),
         Operation::CancelValidatorChange => {
             "Cancel the change of the validator set that is in progress.".to_owned()
         }
@@ -182,12 +185,8 @@ fn describe_expiry(expires_at_ms: Option<u64>) -> String {
     }
 }
 
-fn describe_new_set(operations: &[Operation], configuration: &Configuration) -> String {
-    let staying = (configuration.get_validators().iter())
-        .filter(|info| !operations.contains(&Operation::RemoveValidator { index: info.index }));
-    let added =
-        (operations.iter()).filter(|operation| matches!(operation, Operation::AddValidator { .. }));
-    let count = staying.count() + added.count();
+fn describe_new_set(change: &Change, configuration: &Configuration) -> String {
+    let count = change.count_next_validators(configuration);
     format!(
         " has {count} validators and tolerates {} faulty ones (now {} and {}). It",
         Configuration::compute_max_faults(count),
@@ -220,10 +219,7 @@ pub fn describe_change(proposal: &Proposal, baseline: &Baseline) -> String {
     if (change.operations.iter()).any(Operation::changes_validator_set) {
         lines.push(format!(
             "The new set{} replaces any set that is approved and still lacks its coin key.",
-            baseline.describe_present(|configuration| describe_new_set(
-                &change.operations,
-                configuration
-            ))
+            baseline.describe_present(|configuration| describe_new_set(change, configuration))
         ));
     }
     lines.push(describe_expiry(change.expires_at_ms));

@@ -45,6 +45,7 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
             .is_none_or(|validator| validator.region == *region && validator.address == *address),
         // None is part of a configuration.
         Operation::CancelValidatorChange
+        | Operation::RequireFaultMargin { .. }
         | Operation::SetIdLimits { .. }
         | Operation::SetSettlementAgent { .. }
         | Operation::SetCapEnforcement { .. }
@@ -123,7 +124,9 @@ pub(super) fn find_activations(
             // No configuration shows these, so `is_reflected` would hold before their execution.
             let is_lasting = !matches!(
                 operation,
-                Operation::CancelValidatorChange | Operation::SetIdLimits { .. }
+                Operation::CancelValidatorChange
+                    | Operation::RequireFaultMargin { .. }
+                    | Operation::SetIdLimits { .. }
             ) && !operation.changes_settlement()
                 && !operations[index + 1..]
                     .iter()

@@ -169,6 +169,7 @@ mod tests {
                 address: "a:1".into(),
             }],
             dealers: Vec::new(),
+            fault_margin: 0,
         });
         let statuses = [(0, faulty), (1, honest.clone()), (2, honest.clone())];
         assert_eq!(find_agreed_status(&statuses[..2], 2), None);

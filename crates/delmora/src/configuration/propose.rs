@@ -7,7 +7,7 @@ use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{Change, Operation};
-use delmora_types::{MemberId, ValidatorIndex, print_line};
+use delmora_types::{Configuration, MemberId, ValidatorIndex, print_line};
 
 use super::approve::{HOUR_MS, MAX_VALIDITY_HOURS};
 use super::baseline::fetch_baseline;
@@ -22,6 +22,11 @@ pub struct Arguments {
     #[arg(long, value_name = "HOURS", default_value_t = 168)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_HOURS))]
     valid_hours: u64,
+    /// How many validators of a new set must run beyond a quorum before it takes over. 0 lets it
+    /// take over with all the faults that it tolerates [default: half of those, rounded up, from
+    /// protocol version 4 on].
+    #[arg(long, value_name = "COUNT")]
+    fault_margin: Option<u32>,
     #[command(flatten)]
     operations: Operations,
     #[command(flatten)]
@@ -158,6 +163,20 @@ impl Operations {
     }
 }
 
+/// Returns half of the faults that the validator set of `change` tolerates, or 0 if it has none.
+fn compute_default_margin(change: &Change, in_force: &Configuration, status: &ChangeStatus) -> u32 {
+    if in_force.get_protocol_version() < 4
+        || !change
+            .operations
+            .iter()
+            .any(Operation::changes_validator_set)
+    {
+        return 0;
+    }
+    let count = change.count_next_validators(&status.apply_amendments(in_force.clone()));
+    Configuration::compute_max_faults(count.max(1)).div_ceil(2) as u32
+}
+
 /// A participant of the key generation in progress keeps its index.
 fn print_added_indexes(proposal: &Proposal, status: &ChangeStatus) {
     let mut next_index = status.next_validator_index;
@@ -190,6 +209,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             network.verifier.list_proofs(0),
         );
         arguments.operations.extend_proposal(&mut proposal)?;
+        let change = &mut proposal.change;
+        let fault_margin = (arguments.fault_margin)
+            .unwrap_or_else(|| compute_default_margin(change, &configuration, &status));
+        (change.operations)
+            .extend((fault_margin > 0).then_some(Operation::RequireFaultMargin { fault_margin }));
         client.check_change(&proposal.change).await?;
         Ok((proposal, status))
     };

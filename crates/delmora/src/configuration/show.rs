@@ -179,9 +179,10 @@ pub(super) fn describe_progress(status: &ChangeStatus) -> Vec<String> {
                 .filter(|index| !generation.dealers.contains(index))
                 .map(|index| index.0),
         );
-        let quorum = count - Configuration::compute_max_faults(count);
+        let required_count =
+            count - Configuration::compute_max_faults(count) + generation.fault_margin as usize;
         lines.push(format!(
-            "key generation of change {}: {} of {count} validators have caught up and dealt, and {quorum} must; missing: {missing:?}. It ends once {quorum} of them run, can sign and reach each other",
+            "key generation of change {}: {} of {count} validators have caught up and dealt, and {required_count} must; missing: {missing:?}. It ends once {required_count} of them run, can sign and reach each other",
             generation.change_number,
             generation.dealers.len(),
         ));
@@ -211,6 +212,7 @@ mod tests {
                 change_number: 1,
                 participants: validators.iter().map(Into::into).collect(),
                 dealers: validators.iter().map(|validator| validator.index).collect(),
+                fault_margin: 0,
             }),
         };
         let text = describe_progress(&status).concat();

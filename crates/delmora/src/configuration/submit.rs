@@ -158,7 +158,7 @@ async fn confirm_unresponsive(
     Ok(confirmed)
 }
 
-/// A set takes over once a quorum of it runs, so it may start without any margin.
+/// A change may require no margin, and validators can fail after the key generation.
 async fn check_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
     let client = network.start_client()?;
     let list_unresponsive = async || {

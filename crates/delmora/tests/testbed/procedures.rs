@@ -61,6 +61,7 @@ fn a_stalled_key_generation_is_cancelled_and_its_keys_join_later() {
     assert_fails_with(path, &stalled, "does not have its effect");
 
     // The same keys get new indexes. The cancellation is approved in time, and submitted too late.
+    let operations = format!("{operations} --fault-margin 0");
     let repeated = approve_change(path, "repeated", &operations, 0..3);
     read_stderr(path, &format!("{repeated} --timeout 1"));
     network.hosts[0].wait_for_text("/v1/configuration/changes", "\"change_number\":4");
@@ -103,7 +104,25 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
         .map(|(entry, _)| entry.as_str())
         .join(" ");
     let operations = format!("--remove-validator 0 1 2 --add-validator {entries}");
-    let submit = approve_change(path, "replace", &operations, 0..3);
+    // By default the new set waits for the absent validator.
+    let stderr = read_stderr(
+        path,
+        &format!(
+            "{} --timeout 1",
+            approve_change(path, "wait", &operations, 0..3)
+        ),
+    );
+    assert!(stderr.contains("no proof within --timeout"), "{stderr}");
+    wait_until("all running validators have dealt", || {
+        run_successfully(path, "configuration show --config member.toml")
+            .find("3 of 4 validators have caught up and dealt, and 4 must")
+    });
+    let submit = approve_change(
+        path,
+        "replace",
+        &format!("{operations} --fault-margin 0"),
+        0..3,
+    );
     assert_no_fault_margin(path, &submit, 3);
     network.hosts[0].wait_for_text("/readyz", "may be stopped");
     write_client_config(path, "member", &[(4, &joiners[0].1)]);

@@ -533,13 +533,19 @@ fn a_set_is_scheduled_only_while_a_quorum_of_it_can_sign() -> Verdict {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/kb24-no-fault-margin.md`.
+/// KB24. The restart reads the margin from the stored state.
 #[test]
-#[should_panic(expected = "the new set has no fault margin")]
-fn a_set_with_a_fault_margin_waits_until_its_successor_has_one() {
-    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL]).unwrap();
-    let absence = Fault::Crash(ValidatorIndex(7).into(), Crash::Kill);
-    simulation.run_with_fault(absence, 15_000).unwrap();
+fn a_set_with_a_fault_margin_waits_until_its_successor_has_one() -> Verdict {
+    let change = PlannedChange::ReplaceAllWithMargin(1);
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[change])?;
+    let absence = simulation.start_fault(Fault::Crash(ValidatorIndex(7).into(), Crash::Kill))?;
+    simulation.run_for(15_000)?;
+    simulation.run_with_fault(Fault::Crash((0..7).into(), Crash::Kill), 1_000)?;
+    simulation.run_for(15_000)?;
     let latest = simulation.get_latest_validators();
     assert_eq!(latest, (0..4).into(), "the new set has no fault margin");
+    simulation.end_fault(absence)?;
+    simulation.require_reconfiguration()?;
+    assert_eq!(simulation.get_latest_validators(), (4..8).into());
+    Ok(())
 }

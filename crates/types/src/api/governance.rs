@@ -46,8 +46,11 @@ pub struct KeyGeneration {
     pub change_number: u64,
     /// The next validator set.
     pub participants: Vec<Participant>,
-    /// The participants that have caught up and dealt. A quorum must.
+    /// The participants that have caught up and dealt. A quorum and `fault_margin` more must.
     pub dealers: Vec<ValidatorIndex>,
+    /// The participants that must run beyond a quorum.
+    #[serde(default)]
+    pub fault_margin: u32,
 }
 
 impl ChangeStatus {
@@ -89,6 +92,7 @@ impl ChangeStatus {
                     change_number: change.get_change_number(),
                     participants: change.get_participants().to_vec(),
                     dealers: change.iter_dealers().collect(),
+                    fault_margin: change.get_fault_margin(),
                 }),
         }
     }

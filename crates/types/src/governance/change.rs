@@ -84,6 +84,9 @@ pub enum Operation {
     SetCapEnforcement { is_enforced: bool },
     /// Sets the times at which cycles close, or with null leaves that to the agent (N4).
     SetCycleSchedule { schedule: Option<CycleSchedule> },
+    /// From protocol version 4 on, makes the validator set of this change wait until it runs with
+    /// this many validators beyond a quorum (G4). It is between 1 and that set's `f`.
+    RequireFaultMargin { fault_margin: u32 },
 }
 
 impl Operation {
@@ -195,6 +198,24 @@ impl Change {
         })
     }
 
+    /// Returns the margin of its last [`Operation::RequireFaultMargin`].
+    pub fn get_fault_margin(&self) -> Option<u32> {
+        (self.operations.iter().rev()).find_map(|operation| match operation {
+            Operation::RequireFaultMargin { fault_margin } => Some(*fault_margin),
+            _ => None,
+        })
+    }
+
+    /// Returns the size of the validator set that it makes of that of `configuration`.
+    pub fn count_next_validators(&self, configuration: &Configuration) -> usize {
+        let staying = configuration.get_validators().iter().filter(|info| {
+            !(self.operations).contains(&Operation::RemoveValidator { index: info.index })
+        });
+        let added = (self.operations.iter())
+            .filter(|operation| matches!(operation, Operation::AddValidator { .. }));
+        staying.count() + added.count()
+    }
+
     /// Returns the bytes that an operator signs with its validator's key.
     pub fn build_approval_message(&self, network_id: &Hash) -> Vec<u8> {
         build_signed_message("delmora/v2/approval", &[&self.compute_hash(network_id).0])
@@ -274,7 +295,9 @@ impl Change {
                     let validator = validator.ok_or_else(|| reject_validator(index))?;
                     (validator.region, validator.address) = (region, address);
                 }
-                Operation::CancelValidatorChange | Operation::SetCapEnforcement { .. } => {}
+                Operation::CancelValidatorChange
+                | Operation::SetCapEnforcement { .. }
+                | Operation::RequireFaultMargin { .. } => {}
                 Operation::SetSettlementAgent { public_key } => public_key.validate_point()?,
                 Operation::SetCycleSchedule { schedule } => {
                     (schedule.iter()).try_for_each(CycleSchedule::validate_ranges)?
@@ -324,6 +347,15 @@ impl Change {
             participants.len() as u64,
             1..=Configuration::MAX_VALIDATORS as u64,
         )?;
+        if let Some(fault_margin) = self.get_fault_margin() {
+            ensure!(
+                changes_validators,
+                "fault_margin",
+                "the change adds and removes no validator"
+            );
+            let max_faults = Configuration::compute_max_faults(participants.len());
+            check_range("fault_margin", fault_margin.into(), 1..=max_faults as u64)?;
+        }
         let dealing_bytes =
             RECORD_OVERHEAD_BYTES + participants.len() * DEALING_BYTES_PER_VALIDATOR;
         ensure!(

@@ -51,7 +51,8 @@ impl BorshSerialize for GovernanceSnapshot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.revoked_keys.write_prefix(writer)?;
         (&self.anchored, &self.scheduled, self.change_count).serialize(writer)?;
-        (self.next_validator_index, &self.validator_change).serialize(writer)?;
+        self.next_validator_index.serialize(writer)?;
+        ValidatorChange::write_optional(self.validator_change.as_ref(), writer)?;
         (&self.coin_shares, &self.move_slots).serialize(writer)
     }
 }
@@ -65,7 +66,7 @@ impl BorshDeserialize for GovernanceSnapshot {
             scheduled: Vec::deserialize_reader(&mut reader)?,
             change_count: u64::deserialize_reader(&mut reader)?,
             next_validator_index: u32::deserialize_reader(&mut reader)?,
-            validator_change: Option::deserialize_reader(&mut reader)?,
+            validator_change: ValidatorChange::read_optional(&mut reader)?,
             coin_shares: Vec::deserialize_reader(&mut reader)?,
             move_slots: BTreeMap::deserialize_reader(&mut reader)?,
         })

@@ -6,13 +6,15 @@
 //! reviewed them: one dealer is then honest, and `f + 1` honest participants hold valid shares.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Participant;
 use super::dealing::{DealerSecrets, EncryptedShare, PadContext};
-use super::{Dealing, EncryptedShares, ValidatorAction, ValidatorSet};
+use super::{Change, Dealing, EncryptedShares, ValidatorAction, ValidatorSet};
 use crate::coin::PublicPolynomial;
 use crate::error::ensure;
 use crate::{
@@ -38,19 +40,57 @@ pub struct ValidatorChange {
     dealings: Vec<PostedDealing>,
     /// How many of `dealings` each participant has reviewed.
     review_counts: BTreeMap<ValidatorIndex, u32>,
+    /// The reviewers that it needs beyond a quorum. [`Self::write_optional`] encodes it.
+    #[borsh(skip)]
+    fault_margin: u32,
 }
 
+/// Follows the two tags of an `Option`, which are those of protocol version 3.
+const FAULT_MARGIN_TAG: u8 = 2;
+
 impl ValidatorChange {
-    pub(super) fn new(change_number: u64, participants: Vec<Participant>) -> Self {
+    pub(super) fn new(change: &Change, participants: Vec<Participant>) -> Self {
         Self {
-            change_number,
+            change_number: change.number,
+            fault_margin: change.get_fault_margin().unwrap_or(0),
             participants,
             dealings: Vec::new(),
             review_counts: BTreeMap::new(),
         }
     }
 
-    /// The number of the [`super::Change`] that started it.
+    pub(super) fn write_optional(value: Option<&Self>, writer: &mut impl Write) -> io::Result<()> {
+        match value {
+            Some(change) if change.fault_margin > 0 => {
+                (FAULT_MARGIN_TAG, change, change.fault_margin).serialize(writer)
+            }
+            _ => value.serialize(writer),
+        }
+    }
+
+    pub(super) fn read_optional(reader: &mut impl Read) -> io::Result<Option<Self>> {
+        let tag = u8::deserialize_reader(reader)?;
+        if tag != FAULT_MARGIN_TAG {
+            return Option::deserialize_reader(&mut [tag].as_slice().chain(reader));
+        }
+        let (change, fault_margin) = <(Self, NonZeroU32)>::deserialize_reader(reader)?;
+        Ok(Some(Self {
+            fault_margin: fault_margin.get(),
+            ..change
+        }))
+    }
+
+    /// The participants that must run beyond a quorum.
+    pub fn get_fault_margin(&self) -> u32 {
+        self.fault_margin
+    }
+
+    /// The participants that may be absent when the key is determined.
+    pub fn get_max_absent_count(&self) -> usize {
+        (self.get_threshold() - 1).saturating_sub(self.fault_margin as usize)
+    }
+
+    /// The number of the [`Change`] that started it.
     pub fn get_change_number(&self) -> u64 {
         self.change_number
     }
@@ -270,7 +310,7 @@ impl ValidatorChange {
             .values()
             .filter(|count| *count >= required_count)
             .count();
-        if reviewer_count + threshold <= self.participants.len() {
+        if reviewer_count + self.get_max_absent_count() < self.participants.len() {
             return None;
         }
         let commitments = chosen.iter().map(|posted| &posted.dealing.commitments[..]);

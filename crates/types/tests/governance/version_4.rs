@@ -167,3 +167,41 @@ fn execution_gives_no_member_a_key_that_version_4_has_revoked() {
         vec![set_key(1, other_key), set_key(0, new_keys[2])],
     );
 }
+
+/// Adds three validators to the four of the genesis, so that `f` becomes 2.
+fn approve_growth(chain: &Chain, fault_margin: u32) -> GovernanceRecord {
+    let additions = chain.keys[4..7].iter().map(|key| Operation::AddValidator {
+        public_key: key.get_public_key(),
+        region: "region".into(),
+        address: "host:2".into(),
+    });
+    let margin = Operation::RequireFaultMargin { fault_margin };
+    chain.approve_change(additions.chain([margin]).collect())
+}
+
+#[test]
+fn a_key_generation_needs_a_quorum_and_the_fault_margin() {
+    for fault_margin in [1, 2] {
+        let mut chain = Chain::with_version(4);
+        chain.append_block(vec![approve_growth(&chain, fault_margin).to_batch()]);
+        let required_count = 5 + fault_margin as u16;
+        for _ in 0..4 {
+            chain.append_actions(|index, _| index < required_count - 1);
+        }
+        assert_eq!(chain.get_governance().get_latest().get_validator_count(), 4);
+        chain.append_actions(|index, _| index < required_count);
+        assert_eq!(chain.get_governance().get_latest().get_validator_count(), 7);
+    }
+}
+
+#[test]
+fn a_fault_margin_needs_version_4_and_a_new_set_that_can_have_it() {
+    let mut chain = Chain::with_version(3);
+    chain.assert_skipped(&approve_growth(&chain, 1), "need protocol version 4");
+    let mut chain = Chain::with_version(4);
+    for fault_margin in [0, 3] {
+        chain.assert_skipped(&approve_growth(&chain, fault_margin), "fault_margin");
+    }
+    let record = chain.approve_change(vec![Operation::RequireFaultMargin { fault_margin: 1 }]);
+    chain.assert_skipped(&record, "adds and removes no validator");
+}

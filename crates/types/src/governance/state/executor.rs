@@ -138,9 +138,11 @@ impl<'a> Executor<'a> {
         );
         // Release 0.4.0 cannot decode such a record, so it must not count among the approval checks.
         ensure!(
-            rules.has_permanent_ids() || change.iter_state_operations().next().is_none(),
+            rules.has_permanent_ids()
+                || (change.iter_state_operations().next().is_none()
+                    && change.get_fault_margin().is_none()),
             "operations",
-            "limits on ids and terms of settlement need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
+            "limits on ids, terms of settlement and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
@@ -205,7 +207,7 @@ impl<'a> Executor<'a> {
                 .contains(&Operation::CancelValidatorChange)
         {
             self.state.validator_change =
-                participants.map(|participants| ValidatorChange::new(change.number, participants));
+                participants.map(|participants| ValidatorChange::new(change, participants));
         }
         Ok(())
     }
