@@ -96,6 +96,11 @@ pub trait ChainReader: Send + Sync + 'static {
     /// The statement heads after each multiple of this slot count are stored.
     fn get_statement_period(&self) -> u64;
 
+    /// Reads the state after a published `slot` that is a multiple of [`Self::get_statement_period`].
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        (self.get_recent_state(slot)).ok_or_else(|| "this reader stores no states".into())
+    }
+
     /// Reads the stored head of `member` after a published `slot`, and its
     /// path. Returns `None` if the member joined later.
     fn read_statement_head(

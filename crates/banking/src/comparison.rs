@@ -9,7 +9,7 @@ use delmora_types::api::Verdict;
 use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
-use crate::input::{Column, Row, TransferFile};
+use crate::input::{Column, Row, TransferFile, iter_row_keys};
 use crate::network::Network;
 use crate::text::escape_cell;
 use crate::text::normalize_line_endings;
@@ -123,14 +123,16 @@ impl<'a> Comparison<'a> {
         timestamp_ms: u64,
         transfer: TransferRef<'_>,
     ) -> Option<&'a Row> {
-        let (index, _) = (self.indices_by_key.get(&transfer.get_key())?.iter())
-            .filter_map(|index| Some((*index, self.rows[*index]?)))
-            .filter(|(_, row)| {
-                row.classify_id_use(transfer, timestamp_ms, &self.parameters) == Verdict::Finalized
-            })
-            .min_by_key(|(_, row)| {
-                row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
-            })?;
+        let (index, _) = (iter_row_keys(transfer.get_key())
+            .flat_map(|key| self.indices_by_key.get(&key))
+            .flatten())
+        .filter_map(|index| Some((*index, self.rows[*index]?)))
+        .filter(|(_, row)| {
+            row.classify_id_use(transfer, timestamp_ms, &self.parameters) == Verdict::Finalized
+        })
+        .min_by_key(|(_, row)| {
+            row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
+        })?;
         self.rows[index].take()
     }
 

@@ -26,6 +26,7 @@ pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;
 pub(crate) use self::date::compute_horizon_ms;
 pub use self::options::InputOptions;
+pub(crate) use self::row::iter_row_keys;
 pub use self::row::{Row, TransferFile};
 use crate::error::InvalidInput;
 use crate::text::normalize_line_endings;

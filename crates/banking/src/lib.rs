@@ -1,4 +1,4 @@
-//! The work behind `delmora transfer`, `blocks`, `reconcile` and `verify`.
+//! The work behind `delmora transfer`, `blocks`, `reconcile`, `positions`, `settlement` and `verify`.
 
 // These macros panic if the stream fails; see `delmora_types::console`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
@@ -14,12 +14,14 @@ pub mod input;
 mod json_fields;
 pub mod network;
 pub mod output;
+pub mod positions;
 pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
 pub mod reference;
 pub mod results;
 pub mod row_result;
+pub mod settlement;
 pub mod statement;
 pub mod status;
 pub mod submit;

@@ -6,6 +6,7 @@ use std::io::Write;
 use anyhow::{Context, Result};
 use delmora_client::{Client, Error};
 use delmora_types::currency::get_decimal_count;
+use delmora_types::settlement::{CurrencyCode, Totals};
 use delmora_types::{MemberId, Outcome, Slot, Transfer, TransferRef, print_diagnostic};
 
 use crate::amount::{describe_amount, format_amount};
@@ -64,6 +65,24 @@ impl Positions {
             .or_default()
             .received
             .add_amount(1, amount_minor);
+    }
+
+    /// Adds the position with `totals`, unless it has no payment.
+    pub(crate) fn insert_totals(
+        &mut self,
+        member: MemberId,
+        currency: CurrencyCode,
+        totals: Totals,
+    ) {
+        let code = currency.as_str().as_bytes().try_into();
+        if totals != Totals::default() {
+            let position = (self
+                .0
+                .entry((member, code.expect("a currency has 3 letters"))))
+            .or_default();
+            (position.sent).add_amount(totals.sent_count, totals.sent_minor as i128);
+            (position.received).add_amount(totals.received_count, totals.received_minor as i128);
+        }
     }
 
     fn sort_positions(&self) -> BTreeMap<(MemberId, &str), &Position> {

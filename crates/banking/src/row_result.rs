@@ -174,8 +174,12 @@ impl RowResult {
         match (subject, status) {
             (_, RowStatus::Cancelled) => {}
             (_, RowStatus::LimitExceeded) => reasons.push(format!(
-                "{} was over the debtor's net debit cap, and is not paid. To try again, submit it with --retry-refused",
-                describe_amount(applied.get_amount_minor().into(), applied.get_currency())
+                "{} was over the debtor's net debit cap, and is not paid; {}",
+                describe_amount(applied.get_amount_minor().into(), applied.get_currency()),
+                match &*result.reason {
+                    "" => "to try again, submit it with --retry-refused",
+                    reason => reason,
+                }
             )),
             (Subject::Id(_), _) => reasons.push(describe_content(applied)),
             (Subject::Row(row), RowStatus::Conflict) => {
@@ -196,7 +200,7 @@ impl RowResult {
                 "its id was paid at {time}, under an earlier date or expiry, with expires_at_ms {}, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date, and keep its first expires_at_ms. Otherwise it is unpaid", applied.get_expires_at_ms()
             )),
             RowStatus::Finalized if applied.get_key() != subject.get_label().2 => reasons.push(format!(
-                "it was paid at {time} by its renewal, which has the id {}",
+                "it was paid at {time} by its renewal or retry, which has the id {}",
                 Uuid::from_bytes(applied.get_id())
             )),
             _ => {}

@@ -25,6 +25,7 @@ type SecretKeys = BTreeMap<MemberId, SecretKey>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Operation {
     Submit,
+    Retry,
     Cancel,
 }
 
@@ -95,6 +96,26 @@ pub async fn submit_rows(
     network: &Network,
     rows: &[Row],
     batch_id: Option<&str>,
+    writer: ResultWriter,
+) -> Result<Summary> {
+    send_rows(network, Operation::Submit, rows, batch_id, writer).await
+}
+
+/// Like [`submit_rows`], and submits one retry of each row that is refused as `limit_exceeded`.
+pub async fn retry_rows(
+    network: &Network,
+    rows: &[Row],
+    batch_id: Option<&str>,
+    writer: ResultWriter,
+) -> Result<Summary> {
+    send_rows(network, Operation::Retry, rows, batch_id, writer).await
+}
+
+async fn send_rows(
+    network: &Network,
+    operation: Operation,
+    rows: &[Row],
+    batch_id: Option<&str>,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
     let (keys, now_ms, mut subjects) = (
@@ -116,7 +137,7 @@ pub async fn submit_rows(
         )?;
     }
     let batch = batch_id.map(|name| (name, rows));
-    send_subjects(network, Operation::Submit, &subjects, batch, &keys, writer).await
+    send_subjects(network, operation, &subjects, batch, &keys, writer).await
 }
 
 /// Cancels each of `rows` whose id is unused, and reports the others. See [`submit_rows`].
@@ -208,7 +229,7 @@ async fn send_subjects(
             client.get_configuration(),
         );
         let mut result = RowResult::from_payment(subject, result, configuration.get_parameters());
-        if operation == Operation::Submit
+        if operation != Operation::Cancel
             && result.status == RowStatus::Finalized
             && (!was_submitted || result.slot <= Some(start_slot))
         {
@@ -224,6 +245,7 @@ async fn send_subjects(
                 .submit_payments(payments, get_key, write_result)
                 .await
         }
+        (_, Operation::Retry) => (client.retry_payments(payments, get_key, write_result)).await,
         (_, Operation::Cancel) => {
             client
                 .cancel_payments(payments, get_key, write_result)
@@ -238,7 +260,7 @@ async fn send_subjects(
         )?;
     }
     writer.finish(match operation {
-        Operation::Submit => RowStatus::is_finalized,
+        Operation::Submit | Operation::Retry => RowStatus::is_finalized,
         Operation::Cancel => |status| status == RowStatus::Cancelled,
     })
 }

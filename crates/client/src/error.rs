@@ -58,7 +58,7 @@ pub enum Error {
     /// The network's protocol version does not support the operation. Nothing was sent.
     #[error("not sent: {0}")]
     Unsupported(String),
-    /// A change, suspension or new address was not accepted, or is not in force.
+    /// A change, suspension, new address or record of the settlement agent was not accepted, or is not in force.
     #[error("{0}")]
     RecordRefused(String),
     /// The transfer was neither signed nor sent.

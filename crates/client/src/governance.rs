@@ -339,7 +339,7 @@ impl Client {
         }
     }
 
-    async fn post_value(
+    pub(crate) async fn post_value(
         &self,
         endpoint: EndpointIndex,
         path: &str,

@@ -54,6 +54,7 @@ mod proof_store;
 mod proof_verifier;
 mod resolution;
 mod results;
+mod settlement;
 mod signing;
 mod slots;
 mod statement;
@@ -76,6 +77,7 @@ pub use payment::{LookupKey, Payment, PaymentSubject};
 pub use payments::Renewal;
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Lookup, PaymentResult, PaymentStatus, Resolution};
+pub use settlement::AppliedAction;
 pub use signing::{
     check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer, sign_transfers,
 };

@@ -55,9 +55,22 @@ impl Client {
         run.process_payments(payments.into_iter()).await
     }
 
+    /// Like [`Self::submit_payments`], and submits one retry of each payment that is refused as
+    /// `LimitExceeded`. The retry's id follows from the proved refusals, so at most one is ever paid.
+    pub async fn retry_payments<'a, E: From<Error>>(
+        &self,
+        payments: impl IntoIterator<Item = Payment>,
+        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let get_secret_key = |member| Some(get_secret_key(member).clone());
+        let run = Run::new(self, Operation::Retry, get_secret_key, visit);
+        run.process_payments(payments.into_iter()).await
+    }
+
     /// Uses each payment's id with a cancel marker. The chain orders it against every attempt, so the
     /// status is `Cancelled`, or that of the body that used the id first. For a dated id whose range
-    /// has ended, it cancels the renewal's id.
+    /// has ended, it cancels the renewal's id, and for a refused payment the id of its next retry.
     pub async fn cancel_payments<'a, E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,
@@ -73,7 +86,8 @@ impl Client {
         run.process_payments(payments.into_iter()).await
     }
 
-    /// Looks up each payment, and the renewal of a dated id whose range has ended. It submits nothing.
+    /// Looks up each payment, the renewal of a dated id whose range has ended, and the retries of a refused
+    /// payment. It submits nothing.
     pub async fn look_up_payments<E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,

@@ -2,7 +2,9 @@
 
 pub mod blocks;
 mod export;
+pub mod positions;
 pub mod reconcile;
+pub mod settlement;
 pub mod statement;
 pub mod transfer;
 pub mod verify;

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use delmora_banking::settlement::parse_cap;
 use delmora_ceremony::{
     CeremonyKey, Exchange, Roster, confirm_genesis, create_dealing, create_roster, finish_ceremony,
 };
-use delmora_types::{Parameters, print_line};
+use delmora_types::settlement::{InitialCap, InitialSettlement};
+use delmora_types::{Parameters, PublicKey, print_line};
 
 pub const DEFAULT_KEY_FILE: &str = "ceremony-key.json";
 /// A shorter window would expire transfers during an ordinary failover.
@@ -47,6 +49,12 @@ enum Step {
         /// How many ids that are not dated each member may use, until a change sets another quota [default: 32000000].
         #[arg(long, value_name = "COUNT")]
         permanent_id_quota: Option<u64>,
+        /// The public key of `delmora keygen agent`, whose holder sets caps and closes and settles cycles.
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        settlement_agent: Option<PublicKey>,
+        /// Enforces net debit caps from the first slot, and gives every member this public first cap. May be repeated.
+        #[arg(long, value_name = "CURRENCY=AMOUNT", value_parser = parse_cap, requires = "settlement_agent")]
+        net_debit_cap: Vec<InitialCap>,
     },
     /// Step 2, every operator: publishes its contribution to the coin key.
     Deal(KeyArgument),
@@ -90,13 +98,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             backup_views,
             deduplication_window_ms,
             permanent_id_quota,
+            settlement_agent,
+            net_debit_cap,
         } => {
             let genesis_time_ms = u64::try_from(genesis_time.as_millisecond())
                 .ok()
                 .context("--genesis-time is before 1970")?;
             let parameters = Parameters {
                 permanent_id_quota,
-                settlement: None,
+                settlement: settlement_agent
+                    .map(|key| InitialSettlement::new(key, net_debit_cap).into()),
                 genesis_time_ms,
                 slot_interval_ms,
                 max_block_bytes,

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use delmora_ceremony::{Exchange, register_member, register_validator};
+use delmora_types::settlement::{AGENT_KEY_FILE, create_agent_key};
 use delmora_types::{MemberId, print_line};
 
 #[derive(clap::Args)]
@@ -37,6 +38,12 @@ enum Role {
         #[arg(long, default_value = "member-key.json")]
         key_file: PathBuf,
     },
+    /// Creates the settlement agent's signing key. It has no entry: pass the printed key to --settlement-agent.
+    Agent {
+        /// The secret file to create. It must not exist.
+        #[arg(long, default_value = AGENT_KEY_FILE)]
+        key_file: PathBuf,
+    },
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -48,6 +55,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             key_file,
         } => register_validator(&exchange, &key_file, &region, &address)?,
         Role::Member { id, key_file } => register_member(&exchange, &key_file, MemberId(id))?,
+        Role::Agent { key_file } => create_agent_key(&key_file)?.get_public_key(),
     };
     print_line!("public_key {public_key}");
     Ok(())

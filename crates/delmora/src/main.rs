@@ -60,7 +60,12 @@ enum Command {
     Blocks(banking::blocks::Arguments),
     /// Totals a slot or time range per member and currency, or compares it with a bank's file.
     Reconcile(banking::reconcile::Arguments),
-    /// Verifies data directories, exports, statements or receipts offline, or compares running validators.
+    /// Prints the certified net positions of a settlement cycle, without reading blocks.
+    Positions(banking::positions::Arguments),
+    /// Shows and sets net debit caps, and closes and settles cycles.
+    #[command(subcommand)]
+    Settlement(banking::settlement::Command),
+    /// Verifies data directories, exports, statements, positions or receipts offline, or compares running validators.
     Verify(banking::verify::Arguments),
     /// Shows and changes the members, validators, parameters and protocol version.
     #[command(subcommand)]
@@ -80,10 +85,10 @@ fn main() -> ExitCode {
     let result = logging::start_logging(arguments.log, is_validator);
     // The exit status of `transfer` describes its rows, so that no job pays them in another way.
     let requires_output = !matches!(arguments.command, Command::Transfer(_));
-    // Their exit status 1 reports an invalid file or a difference.
+    // Their exit status 1 reports an invalid file, a difference or a refused record.
     let is_check = matches!(
         arguments.command,
-        Command::Verify(_) | Command::Reconcile(_)
+        Command::Verify(_) | Command::Reconcile(_) | Command::Positions(_) | Command::Settlement(_)
     );
     let result = result.and_then(|()| run_command(arguments.command));
     let output_error = get_output_error();
@@ -121,6 +126,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Statement(arguments) => banking::statement::run_command(arguments),
         Command::Blocks(arguments) => banking::blocks::run_command(arguments),
         Command::Reconcile(arguments) => banking::reconcile::run_command(arguments),
+        Command::Positions(arguments) => banking::positions::run_command(arguments),
+        Command::Settlement(command) => banking::settlement::run_command(command),
         Command::Verify(arguments) => banking::verify::run_command(arguments),
         Command::Configuration(command) => configuration::run_command(command),
         Command::Keygen(arguments) => keygen::run_command(arguments),

@@ -91,6 +91,10 @@ impl ChainReader for RuntimeBackend {
         self.state.reader.get_statement_period()
     }
 
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        Ok(self.state.reader.read_period_state(slot)?)
+    }
+
     fn read_statement_head(
         &self,
         member: MemberId,

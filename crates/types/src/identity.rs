@@ -58,6 +58,14 @@ pub fn derive_renewal_id(id: &[u8; 16]) -> [u8; 16] {
     derive_reserved_id("delmora/v4/renewal-id", &[id])
 }
 
+/// Returns the id of retry `number`, from 1, of the refused payment whose own id is `id` (N2). The ids of
+/// one payment's retries differ only in their last byte, which is `number`.
+pub fn derive_retry_id(id: &[u8; 16], number: u8) -> [u8; 16] {
+    let mut retry_id = derive_reserved_id("delmora/v4/retry-id", &[id]);
+    retry_id[15] = number;
+    retry_id
+}
+
 /// Returns the id of the marker `number`, from 1, of the batch with the normalized `name` (F2).
 pub fn derive_batch_marker_id(name: &str, number: u64) -> [u8; 16] {
     derive_reserved_id(

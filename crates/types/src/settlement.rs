@@ -4,6 +4,7 @@
 //! only in the currencies that have a cap, so no member can make it grow.
 
 mod account;
+mod agent_key;
 mod book;
 mod cap_check;
 mod record;
@@ -13,6 +14,7 @@ mod terms;
 mod totals;
 
 pub use account::{Account, CurrencyAccount, Cycle};
+pub use agent_key::{AGENT_KEY_FILE, create_agent_key};
 pub use cap_check::CapCheck;
 pub use record::{AgentAction, AgentRecord, CapSetting};
 pub use state::SettlementState;

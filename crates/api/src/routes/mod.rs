@@ -10,6 +10,7 @@ mod lookup;
 mod openapi;
 mod request_body;
 mod response_body;
+mod settlement;
 mod statement;
 mod status_page;
 mod submit;
@@ -42,6 +43,9 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (MemberOrAuditor, routes!(lookup::look_up_transfers)),
         (AnyRole, routes!(lookup::get_slot_proof)),
         (MemberOrAuditor, routes!(statement::stream_statement)),
+        (MemberOrAuditor, routes!(settlement::get_account)),
+        (AuditorOrOperator, routes!(settlement::get_status)),
+        (Auditor, routes!(settlement::get_state)),
         (Auditor, routes!(blocks::get_block)),
         (Auditor, routes!(blocks::stream_blocks)),
         (AuditorOrOperator, routes!(blocks::stream_summaries)),
@@ -55,7 +59,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AnyRole, routes!(configuration::get_change_status)),
         (Operator, routes!(configuration::get_schedule)),
         (Operator, routes!(configuration::check_change)),
-        (MemberOrOperator, routes!(configuration::submit_record)),
+        (AnyRole, routes!(configuration::submit_record)),
         (Operator, routes!(health::get_metrics)),
         (AnyCertificate, routes!(health::get_liveness)),
         (AnyCertificate, routes!(health::get_readiness)),

@@ -30,6 +30,9 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/transfers/{member}/{id}", "mMa*"),
     ("POST /v1/lookups", "mMa*"),
     ("GET /v1/members/{member}/statement?to=1", "mMa*"),
+    ("GET /v1/members/{member}/account", "mMa*"),
+    ("GET /v1/settlement", "ao*"),
+    ("GET /v1/settlement/state", "a*"),
     ("GET /v1/blocks/{slot}", "a*"),
     ("GET /v1/blocks?to=1", "a*"),
     ("GET /v1/block-summaries?to=1", "ao*"),
@@ -78,6 +81,7 @@ async fn every_route_admits_exactly_its_roles() {
     let transfers = fixture.sign_transfers(0, [7]);
     fixture.finalize_block(&transfers);
     fixture.set_checkpoint(1);
+    crate::settlement::set_agent(&fixture);
     let key = transfers[0].as_ref().get_key();
     for (letter, roles) in CERTIFICATES {
         let client = authority.issue_client(roles);
@@ -86,7 +90,7 @@ async fn every_route_admits_exactly_its_roles() {
             let body = match path {
                 "/v1/transfers" => encode_submission(&transfers),
                 "/v1/lookups" => LookupRequest { keys: vec![key] }.encode(),
-                "/v1/configuration/dry-run" => serde_json::to_vec(&build_change(1)).unwrap(),
+                "/v1/configuration/dry-run" => serde_json::to_vec(&build_change(2)).unwrap(),
                 "/v1/configuration/records" => {
                     serde_json::to_vec(&sign_suspension(&fixture)).unwrap()
                 }

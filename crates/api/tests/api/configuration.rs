@@ -28,7 +28,7 @@ pub fn sign_suspension(fixture: &Fixture) -> RecordRequest {
     RecordRequest::from_record(GovernanceRecord::sign_suspension(
         &network.genesis.get_network_id(),
         &network.member_keys[0],
-        0,
+        (fixture.backend.get_chain_state().get_governance()).get_change_count(),
     ))
     .unwrap()
 }

@@ -15,10 +15,16 @@ fn get_agent_key() -> SecretKey {
     SecretKey::from_seed([7; 32])
 }
 
+/// Executes change 1.
+pub fn set_agent(fixture: &Fixture) {
+    let public_key = get_agent_key().get_public_key();
+    execute_operation(fixture, 1, Operation::SetSettlementAgent { public_key });
+}
+
 /// No currency has a cap, so every payment is refused.
 async fn start_with_caps() -> Arc<Fixture> {
-    let (fixture, public_key) = (Fixture::start().await, get_agent_key().get_public_key());
-    execute_operation(&fixture, 1, Operation::SetSettlementAgent { public_key });
+    let fixture = Fixture::start().await;
+    set_agent(&fixture);
     execute_operation(
         &fixture,
         2,

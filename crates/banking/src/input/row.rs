@@ -7,6 +7,7 @@ use delmora_client::{Payment, PaymentSubject};
 use delmora_types::api::Verdict;
 use delmora_types::{
     IdKind, MemberId, Parameters, Transfer, TransferKey, TransferRef, derive_renewal_id,
+    derive_retry_id,
 };
 
 use super::column::Column;
@@ -49,11 +50,13 @@ impl Row {
         [transfer.get_debtor_member(), transfer.get_creditor_member()].contains(&member)
     }
 
-    /// Iterates over the keys under which the row can be paid: its own, and that of a dated id's renewal.
+    /// Iterates over the keys under which the row can be paid: its own, that of a dated id's renewal,
+    /// and one that stands for all its retries. Look a paid key up with [`iter_row_keys`].
     pub(crate) fn iter_keys(&self) -> impl Iterator<Item = TransferKey> + use<> {
         let key = self.get_key();
         let renewal_id = (key.get_kind() == IdKind::Dated).then(|| derive_renewal_id(&key.id));
-        once(key).chain(renewal_id.map(|id| TransferKey { id, ..key }))
+        let derived_ids = renewal_id.into_iter().chain([derive_retry_id(&key.id, 0)]);
+        once(key).chain(derived_ids.map(move |id| TransferKey { id, ..key }))
     }
 
     pub(crate) fn to_payment(&self) -> Payment {
@@ -79,6 +82,13 @@ impl Row {
         (payment.classify_use(applied, timestamp_ms, parameters))
             .expect("only a body can be malformed")
     }
+}
+
+/// Iterates over the results of [`Row::iter_keys`] that a payment with `key` can belong to.
+pub(crate) fn iter_row_keys(key: TransferKey) -> impl Iterator<Item = TransferKey> {
+    let mut retry_key = key;
+    retry_key.id[15] = 0;
+    once(key).chain((key.get_kind() == IdKind::Reserved && retry_key != key).then_some(retry_key))
 }
 
 /// The validated contents of a file.

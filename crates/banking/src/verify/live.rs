@@ -39,7 +39,7 @@ impl SavedSlot {
     }
 
     /// Returns `None` for a slot of protocol version 1.
-    pub(super) fn from_proof(proof: &SlotProof) -> Option<Self> {
+    pub fn from_proof(proof: &SlotProof) -> Option<Self> {
         let chain_hash = (proof.get_commitment()?).compute_chain_hash(proof.header.compute_hash());
         Some(Self::from_header(&proof.header, chain_hash))
     }

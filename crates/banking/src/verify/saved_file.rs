@@ -1,4 +1,4 @@
-//! An export or a statement that is opened once, so that it may be a pipe.
+//! An export, a statement or a proof of positions that is opened once, so that it may be a pipe.
 
 use std::fs::File;
 use std::io::{Cursor, Read};
@@ -9,6 +9,7 @@ use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 
 use crate::carried_proofs::MAX_CARRIED_BYTES;
 use crate::export::EMPTY_EXPORT;
+use crate::positions::POSITIONS_PROOF_OUTPUT;
 use crate::receipt_file::iter_lines;
 use crate::statement::{EMPTY_STATEMENT, STATEMENT_OUTPUT};
 
@@ -22,6 +23,8 @@ pub enum SavedFileKind {
     Empty,
     /// The output of `delmora statement`.
     Statement,
+    /// The output of `delmora positions`.
+    Positions,
     /// Anything else, which must be an export of blocks.
     Export,
 }
@@ -51,13 +54,15 @@ impl SavedFile {
             SavedFileKind::Empty
         } else if self.prefix.starts_with(STATEMENT_OUTPUT.prefix.as_bytes()) {
             SavedFileKind::Statement
+        } else if (self.prefix).starts_with(POSITIONS_PROOF_OUTPUT.prefix.as_bytes()) {
+            SavedFileKind::Positions
         } else {
             SavedFileKind::Export
         }
     }
 
     /// Yields the numbered lines.
-    pub(super) fn into_lines(self) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+    pub(crate) fn into_lines(self) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
         let reader = Cursor::new(self.prefix).chain(self.rest);
         iter_lines(reader, MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES)
     }

@@ -15,7 +15,7 @@ use super::saved_file::SavedFile;
 use crate::anchors::{AnchorLine, verify_anchors};
 use crate::carried_proofs::{add_carried_proofs, parse_line};
 use crate::export::Coverage;
-use crate::input::{Row, compute_horizon_ms};
+use crate::input::{Row, compute_horizon_ms, iter_row_keys};
 use crate::network::Network;
 use crate::range::{Range, TimeRange};
 use crate::statement::{BoundaryProofs, StatementLine, StatementReader};
@@ -65,7 +65,9 @@ fn record_paid_slots(part: &StatementPart, paid_slots: &mut PaidSlots) {
     for slot in part.iter_slots() {
         for body in &slot.transfers {
             let key = body.to_unsigned_transfer().as_ref().get_key();
-            (paid_slots.entry(key)).and_modify(|paid_slot| *paid_slot = Some(slot.slot));
+            for key in iter_row_keys(key) {
+                (paid_slots.entry(key)).and_modify(|paid_slot| *paid_slot = Some(slot.slot));
+            }
         }
     }
 }

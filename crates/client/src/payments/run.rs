@@ -1,14 +1,16 @@
 //! One call of `submit_payments`, `cancel_payments` or `look_up_payments`.
 //!
 //! A payment first gets a result for its own id. If that id is dated and its range has ended, the
-//! result of its renewal follows.
+//! result of its renewal follows. After a refusal, the results of its retries follow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, MemberId, Parameters, SecretKey, Transfer, derive_renewal_id};
+use delmora_types::{
+    Configuration, MemberId, Parameters, SecretKey, Transfer, derive_renewal_id, derive_retry_id,
+};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::identity::{Caller, Selection, build_cancel_marker};
@@ -25,6 +27,8 @@ const MAX_OPEN_COUNT: usize = 60_000;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Operation {
     Submit,
+    /// Like `Submit`, with one retry of each refused payment.
+    Retry,
     Cancel,
     LookUp,
 }
@@ -39,6 +43,10 @@ enum Stage {
     RenewalId,
     /// Protocol version 3 renews a dated id under the same id, with a deadline after its range.
     LegacyRenewal,
+    /// The lookup of the id of the retry with this number, after the refusal of the id before it.
+    RetryLookup(u8),
+    /// The submission or cancellation of that id, which the lookup found unused.
+    RetryId(u8),
 }
 
 struct Item {
@@ -46,11 +54,28 @@ struct Item {
     payment: Payment,
     stage: Stage,
     was_submitted: bool,
+    /// The result of the last refused id.
+    refusal: Option<Box<PaymentResult>>,
+    has_retried: bool,
 }
 
 type ItemResult = (Item, PaymentResult);
 
 impl Item {
+    /// Returns the item after `result`, which is a refusal, or the lookup of an unused retry's id.
+    fn advance_retry(mut self, result: PaymentResult) -> Self {
+        let number = match self.stage {
+            Stage::RetryLookup(number) | Stage::RetryId(number) => number,
+            _ => 0,
+        };
+        if result.status == PaymentStatus::LimitExceeded {
+            (self.stage, self.refusal) = (Stage::RetryLookup(number + 1), Some(Box::new(result)));
+        } else {
+            (self.stage, self.has_retried) = (Stage::RetryId(number), true);
+        }
+        self
+    }
+
     fn build_query(&self, parameters: &Parameters) -> Result<Query, Error> {
         let (payment, id) = (&self.payment, self.payment.get_key().id);
         match self.stage {
@@ -66,6 +91,13 @@ impl Item {
                     .and(payment.compute_deadline_ms(parameters));
                 payment.build_query(derive_renewal_id(&id), deadline_ms)
             }
+            Stage::RetryLookup(number) => payment.build_query(derive_retry_id(&id, number), None),
+            Stage::RetryId(number) => {
+                let window_ms = parameters.get_deduplication_window_ms();
+                let deadline_ms = (payment.compute_deadline_ms(parameters))
+                    .or(payment.get_key().get_deadline_ms(0, window_ms));
+                payment.build_query(derive_retry_id(&id, number), deadline_ms)
+            }
         }
         .map_err(|error| Error::InvalidTransfer(error.to_string()))
     }
@@ -76,7 +108,7 @@ pub(super) struct Run<'a, K, V> {
     operation: Operation,
     get_secret_key: K,
     visit: V,
-    /// The items whose dated id has expired, with that result.
+    /// The items that have a next stage, with the result of this one.
     ended: Vec<ItemResult>,
     open_count: usize,
     /// Bounded by `MAX_OPEN_COUNT`.
@@ -114,6 +146,8 @@ where
                     payment,
                     stage: Stage::OwnId,
                     was_submitted: false,
+                    refusal: None,
+                    has_retried: false,
                 });
                 index += 1;
             }
@@ -143,9 +177,10 @@ where
 
     async fn process_items(&mut self, items: Vec<Item>) -> Result<(), E> {
         let is_only_looked_up = |item: &Item| match self.operation {
+            _ if matches!(item.stage, Stage::RetryLookup(_)) => true,
             Operation::LookUp => true,
             Operation::Cancel => false,
-            Operation::Submit => {
+            Operation::Submit | Operation::Retry => {
                 item.stage == Stage::RenewalId && item.payment.previous_date_ms.is_none()
             }
         };
@@ -323,12 +358,38 @@ where
         item.was_submitted |= result.was_submitted;
         result.was_submitted = item.was_submitted;
         let has_next_stage = match (item.stage, result.status) {
+            (
+                Stage::RetryLookup(u8::MAX) | Stage::RetryId(u8::MAX),
+                PaymentStatus::LimitExceeded,
+            ) => {
+                result.reason =
+                    format!("all {} retries were refused; pay under another id", u8::MAX);
+                false
+            }
+            (_, PaymentStatus::LimitExceeded) => true,
+            (Stage::RetryLookup(_), PaymentStatus::Unknown | PaymentStatus::Pending)
+                if result.error.is_none() =>
+            {
+                let is_sent = self.operation == Operation::Cancel
+                    || self.operation == Operation::Retry && !item.has_retried;
+                // No retry is known, so the last refusal is the payment's result.
+                if let Some(refusal) = item.refusal.take()
+                    && !is_sent
+                    && result.status == PaymentStatus::Unknown
+                {
+                    result = PaymentResult {
+                        was_submitted: item.was_submitted,
+                        ..*refusal
+                    };
+                }
+                is_sent
+            }
             (stage, PaymentStatus::Expired { is_final: true }) => stage != Stage::RenewalId,
             (Stage::OwnId, PaymentStatus::Expired { is_final: false }) => {
                 let window_ms = self.get_parameters().get_deduplication_window_ms();
                 let range_end_ms = item.payment.get_key().get_deadline_ms(0, window_ms);
                 let needs_final_answer = self.operation == Operation::Cancel
-                    || self.operation == Operation::Submit
+                    || matches!(self.operation, Operation::Submit | Operation::Retry)
                         && item.payment.previous_date_ms.is_some();
                 needs_final_answer && range_end_ms.is_some_and(|end_ms| end_ms < get_unix_time_ms())
             }
@@ -354,6 +415,12 @@ where
     async fn process_ended(&mut self) -> Result<(), E> {
         let (client, mut items, mut migrations) = (self.client, Vec::new(), BTreeMap::new());
         for (item, result) in take(&mut self.ended) {
+            if result.status == PaymentStatus::LimitExceeded
+                || matches!(item.stage, Stage::RetryLookup(_))
+            {
+                items.push(item.advance_retry(result));
+                continue;
+            }
             let member = item.payment.get_key().debtor_member;
             if !result.status.is_final() && !migrations.contains_key(&member) {
                 let secret_key = (self.get_secret_key)(member);

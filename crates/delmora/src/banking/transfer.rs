@@ -72,6 +72,9 @@ pub struct SubmitArguments {
     /// The date of the first submission. The rows that are unpaid get the deadline of --date.
     #[arg(long, value_name = "DATE")]
     previous_date: Option<TimeMs>,
+    /// Tries each row that is `limit_exceeded` once more, under an id that follows from its refusal. No row is paid twice.
+    #[arg(long, conflicts_with = "dry_run")]
+    retry_refused: bool,
     #[command(flatten)]
     common: CommonArguments,
     #[command(flatten)]
@@ -179,7 +182,7 @@ struct Submission {
 }
 
 async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Network)>> {
-    let has_file = arguments.file.is_some();
+    let (has_file, is_retry) = (arguments.file.is_some(), arguments.retry_refused);
     let submission = (spawn_blocking(|| prepare_submission(arguments)).await?)
         .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?;
     let Some(submission) = submission else {
@@ -191,7 +194,10 @@ async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Netwo
         batch_id,
         writer,
     } = submission;
-    let summary = submit::submit_rows(&network, &rows, batch_id.as_deref(), writer).await?;
+    let summary = match is_retry {
+        true => submit::retry_rows(&network, &rows, batch_id.as_deref(), writer).await,
+        false => submit::submit_rows(&network, &rows, batch_id.as_deref(), writer).await,
+    }?;
     if has_file && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
         print_diagnostic!("already_finalized rows were not paid again");
     }
@@ -220,6 +226,7 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         previous_date,
         common,
         single,
+        ..
     } = arguments;
     let has_new_id = path.is_none() && single.id.is_none();
     ensure!(

@@ -11,6 +11,7 @@ use delmora_banking::export::ExportFormat;
 use delmora_banking::input::TransferFile;
 use delmora_banking::network::Network;
 use delmora_banking::output::OutputFile;
+use delmora_banking::positions::CyclePositions;
 use delmora_banking::verify::{
     ChainSource, PaymentStatus, SavedFile, SavedFileKind, SavedSlot, StatementReport, audit_chains,
     confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts, confirm_saved_slots,
@@ -26,7 +27,7 @@ use crate::stored_archive::{open_archive, verify_permanent_log};
 #[derive(Args)]
 #[command(mut_args(restrict_argument))]
 pub struct Arguments {
-    /// Data directories, JSON Lines exports and statements to verify. With --config, validators also confirm that no export or statement is void. With no path, running validators are compared.
+    /// Data directories, JSON Lines exports, statements and positions to verify. With --config, validators also confirm that no export or statement is void. With no path, running validators are compared.
     #[arg(group = "offline")]
     paths: Vec<PathBuf>,
     /// Verifies a file from `delmora transfer submit --receipts`. With --config, validators also confirm that no receipt is void.
@@ -143,6 +144,7 @@ impl FileVerifier {
 struct Inputs {
     empty_exports: Vec<PathBuf>,
     statements: Vec<SavedFile>,
+    positions: Vec<SavedFile>,
     chains: Vec<ChainSource>,
 }
 
@@ -171,6 +173,7 @@ impl Inputs {
             match file.get_kind() {
                 SavedFileKind::Empty => inputs.empty_exports.push(file.path),
                 SavedFileKind::Statement => inputs.statements.push(file),
+                SavedFileKind::Positions => inputs.positions.push(file),
                 SavedFileKind::Export => inputs.chains.push(ChainSource::from_export(file)),
             }
         }
@@ -189,6 +192,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let Inputs {
         empty_exports,
         mut statements,
+        positions,
         chains,
     } = Inputs::open(files, &arguments.paths, &arguments.cold_store)?;
     ensure!(
@@ -209,6 +213,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             path.display()
         );
     }
+    (positions.into_iter()).try_for_each(|file| print_positions_report(files, file))?;
     let statement_reports = (statements.into_iter())
         .map(|file| {
             Ok((
@@ -254,6 +259,25 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         print_line!("all {} agree in the slots that they share", paths.len());
     }
     Ok(())
+}
+
+fn print_positions_report(files: &FileVerifier, file: SavedFile) -> Result<()> {
+    let path = &file.path.clone();
+    let positions = CyclePositions::verify_file(&files.verifier, file)
+        .and_then(|positions| files.confirm_ended_sets().map(|()| positions))
+        .with_context(|| path.display().to_string())?;
+    if files.offline.network.config.is_some() {
+        files.confirm_chain(
+            path,
+            SavedSlot::from_proof(positions.get_slot_proof()).as_slice(),
+        )?;
+    }
+    print_line!(
+        "{}: verified {}",
+        path.display(),
+        positions.describe_coverage()?
+    );
+    (positions.build_positions()?).write_csv(None, std::io::BufWriter::new(std::io::stdout()))
 }
 
 fn build_statement_report(

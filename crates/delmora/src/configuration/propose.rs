@@ -7,7 +7,8 @@ use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{Change, Operation};
-use delmora_types::{MemberId, ValidatorIndex, print_line};
+use delmora_types::settlement::CycleSchedule;
+use delmora_types::{MemberId, PublicKey, ValidatorIndex, print_line};
 
 use super::approve::{HOUR_MS, MAX_VALIDITY_HOURS};
 use super::baseline::fetch_baseline;
@@ -66,6 +67,15 @@ struct Operations {
     /// Sets in the same way how many ids of earlier protocol versions a member's migration may import.
     #[arg(long, value_name = "ID|default=COUNT", num_args = 1.., value_parser = parse_limit)]
     import_allowance: Vec<MemberLimit>,
+    /// Sets the settlement agent, from the public key of `delmora keygen agent`. It needs protocol version 4 in force.
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    settlement_agent: Option<PublicKey>,
+    /// Switches net debit caps on or off. Set the caps first: a currency without one is refused.
+    #[arg(long, value_name = "true|false", hide_possible_values = true)]
+    enforce_caps: Option<bool>,
+    /// Closes cycles at fixed times, such as 24h,16h for 16:00 UTC each day, or with `none` only at the agent's request.
+    #[arg(long, value_name = "INTERVAL[,OFFSET]|none", value_parser = parse_schedule)]
+    cycle_schedule: Option<Operation>,
     /// Switches to the next protocol version. This cannot be undone.
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
@@ -79,6 +89,25 @@ fn parse_move(text: &str) -> Result<Operation> {
         region: region.into(),
         address: address.into(),
     })
+}
+
+fn parse_schedule(text: &str) -> Result<Operation> {
+    if text == "none" {
+        return Ok(Operation::SetCycleSchedule { schedule: None });
+    }
+    let parse_ms = |text: &str| {
+        let duration = text.parse::<jiff::SignedDuration>().ok();
+        (duration.and_then(|duration| u64::try_from(duration.as_millis()).ok()))
+            .with_context(|| format!("expected a duration such as 24h, 90m or 30s, found {text:?}"))
+    };
+    let (interval, offset) = text.split_once(',').unwrap_or((text, "0s"));
+    let schedule = CycleSchedule {
+        interval_ms: parse_ms(interval)?,
+        offset_ms: parse_ms(offset)?,
+    };
+    schedule.validate_ranges()?;
+    let schedule = Some(schedule);
+    Ok(Operation::SetCycleSchedule { schedule })
 }
 
 /// A count for one member, or for those without their own limits.
@@ -148,6 +177,13 @@ impl Operations {
                 import_allowance,
             }
         }));
+        operations.extend(
+            (self.settlement_agent).map(|public_key| Operation::SetSettlementAgent { public_key }),
+        );
+        operations.extend(
+            (self.enforce_caps).map(|is_enforced| Operation::SetCapEnforcement { is_enforced }),
+        );
+        operations.extend(self.cycle_schedule);
         operations.extend(self.protocol_version.map(|protocol_version| {
             Operation::SetProtocolVersion {
                 protocol_version,

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use delmora_banking::settlement::parse_cap;
 use delmora_testbed::devnet::{DevnetOptions, run_devnet};
 use delmora_testbed::run_until_signal;
 use delmora_testbed::scenario::Scenario;
+use delmora_types::settlement::InitialCap;
 
 use super::scenario_arguments::NetworkOverrides;
 
@@ -30,6 +32,9 @@ pub struct Arguments {
     /// How many ids other than UUIDv7s each member may use; payments stop at 7/8 of it [default: 32 million].
     #[arg(long, value_name = "COUNT")]
     permanent_id_quota: Option<u64>,
+    /// Gives every member this net debit cap, and writes the settlement agent's key to DIR/agent-key.json. May be repeated.
+    #[arg(long, value_name = "CURRENCY=AMOUNT", value_parser = parse_cap)]
+    net_debit_cap: Vec<InitialCap>,
     /// Add the delays between the four reference regions.
     #[arg(long)]
     wan: bool,
@@ -52,6 +57,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         backup_views: scenario.parameters.backup_views,
         deduplication_window_ms: arguments.deduplication_window_ms,
         permanent_id_quota: arguments.permanent_id_quota,
+        net_debit_caps: arguments.net_debit_cap,
         base_port: arguments.base_port,
         has_delays: arguments.wan,
         has_demo: arguments.demo,

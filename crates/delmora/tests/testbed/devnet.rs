@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::support::*;
 
 /// Starts a devnet in `directory`, and returns it with the contents of its new `devnet.json`.
-fn start_devnet(directory: &Path, flags: &str) -> (BackgroundProcess, Value) {
+pub fn start_devnet(directory: &Path, flags: &str) -> (BackgroundProcess, Value) {
     let read_file = || std::fs::read(directory.join("devnet/devnet.json")).ok();
     let previous = read_file();
     let stdout = File::create(directory.join("stdout")).unwrap();
@@ -21,7 +21,7 @@ fn start_devnet(directory: &Path, flags: &str) -> (BackgroundProcess, Value) {
     (process, serde_json::from_slice(&bytes).unwrap())
 }
 
-fn list_pids(devnet: &Value) -> Vec<u64> {
+pub fn list_pids(devnet: &Value) -> Vec<u64> {
     devnet["validators"]
         .as_array()
         .unwrap()

@@ -16,6 +16,7 @@ mod operators;
 mod payments;
 mod procedures;
 mod resume;
+mod settlement;
 mod standard_streams;
 mod state_sync;
 mod stored_data;

@@ -152,6 +152,7 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
         joining_count,
         member_count: scenario.get_member_count(),
         parameters: scenario.get_chain_parameters(),
+        settlement: None,
         validator_config: scenario.validator_config.clone(),
         base_port: None,
         has_delays: true,

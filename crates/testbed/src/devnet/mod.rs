@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_types::file::{FileMode, FormatVersion, create_json};
-use delmora_types::{Genesis, IdLimits, MemberKey, print_diagnostic};
+use delmora_types::settlement::{AGENT_KEY_FILE, InitialCap, InitialSettlement, create_agent_key};
+use delmora_types::{Genesis, IdLimits, MemberKey, SecretKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
@@ -41,6 +42,8 @@ pub struct DevnetOptions {
     pub deduplication_window_ms: Option<u64>,
     /// The number of permanent ids that each member may use.
     pub permanent_id_quota: Option<u64>,
+    /// Every member's first caps. Without any, the network has no settlement agent.
+    pub net_debit_caps: Vec<InitialCap>,
     /// The first of `2 * validator_count` ports. By default free ports are selected.
     pub base_port: Option<u16>,
     /// Whether links have the reference delays.
@@ -117,6 +120,40 @@ fn resolve_validator_count(options: &DevnetOptions, directory: &Path) -> Result<
         );
     }
     Ok(genesis.get_validator_count())
+}
+
+/// Returns the settlement state of a new genesis, and creates its agent's key. An existing genesis must match.
+fn prepare_settlement(
+    caps: Vec<InitialCap>,
+    directory: &Path,
+) -> Result<Option<InitialSettlement>> {
+    if caps.is_empty() {
+        return Ok(None);
+    }
+    let (genesis_file, key_file) = (directory.join(GENESIS_FILE), directory.join(AGENT_KEY_FILE));
+    if genesis_file.exists() {
+        let existing = Genesis::load(genesis_file)?
+            .get_parameters()
+            .settlement
+            .clone();
+        ensure!(
+            existing.is_some_and(|existing| {
+                existing.caps.len() == caps.len()
+                    && existing.caps.iter().all(|cap| caps.contains(cap))
+            }),
+            "the network in {} was not created with this --net-debit-cap; omit it and run `delmora settlement set-cap`, or use another --dir",
+            directory.display()
+        );
+        return Ok(None);
+    }
+    let secret_key = match key_file.exists() {
+        true => SecretKey::load(&key_file),
+        false => create_agent_key(&key_file),
+    };
+    Ok(Some(InitialSettlement::new(
+        secret_key?.get_public_key(),
+        caps,
+    )))
 }
 
 fn write_devnet_file(network: &LocalNetwork, directory: &Path) -> Result<()> {
@@ -202,6 +239,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
             permanent_id_quota: options.permanent_id_quota,
             ..ChainParameters::default()
         },
+        settlement: prepare_settlement(options.net_debit_caps, &directory)?,
         validator_config: options.validator_config,
         base_port: options.base_port,
         has_delays: options.has_delays,

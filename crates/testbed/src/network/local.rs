@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use delmora_types::Parameters;
+use delmora_types::settlement::InitialSettlement;
 
 use super::links::Links;
 use super::ports::PortReservation;
@@ -32,6 +34,7 @@ pub(crate) struct NetworkOptions {
     pub joining_count: usize,
     pub member_count: u32,
     pub parameters: ChainParameters,
+    pub settlement: Option<InitialSettlement>,
     pub validator_config: toml::Table,
     /// The first of `2 * validator_count` ports: API ports, then peer ports.
     pub base_port: Option<u16>,
@@ -81,9 +84,10 @@ fn create_identities(options: &NetworkOptions, peers: &[SocketAddr]) -> Result<(
     });
     let identities = Identities {
         seed: options.seed,
-        parameters: options
-            .parameters
-            .build_parameters(get_unix_time_ms() + startup_ms)?,
+        parameters: Parameters {
+            settlement: options.settlement.clone().map(Into::into),
+            ..(options.parameters).build_parameters(get_unix_time_ms() + startup_ms)?
+        },
         validators: validators.collect(),
         joining_count: options.joining_count,
         member_count: options.member_count,

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::totals::{CurrencyCode, Totals, decimal_text};
-use crate::{Hash, MemberId, Slot, codec};
+use crate::error::ensure;
+use crate::{Hash, MemberId, Result, Slot, codec};
 
 /// Differs from the tag of every leaf, inner node and salt.
 const ACCOUNT_TAG: u8 = 0x0f;
@@ -77,6 +78,17 @@ pub struct Account {
 }
 
 impl Account {
+    /// Requires totals for each cycle in each currency.
+    pub(crate) fn validate_shape(&self) -> Result<()> {
+        let cycle_count = self.cycles.len();
+        ensure!(
+            (self.currencies.iter()).all(|account| account.cycle_totals.len() == cycle_count),
+            "cycle_totals",
+            "expected {cycle_count} in each currency"
+        );
+        Ok(())
+    }
+
     /// Returns the hash of all that no payment changes: everything but the open cycle's totals.
     pub(super) fn compute_base_hash(&self) -> Hash {
         let mut bytes = codec::encode_value(&(self.member, self.are_caps_enforced, &self.cycles));

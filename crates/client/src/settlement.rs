@@ -1,0 +1,210 @@
+//! Verified reads of caps and totals, and the settlement agent's records.
+
+use std::time::Duration;
+
+use delmora_types::api::{AccountProof, ProvedState, RecordRequest};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::governance::GovernanceRecord;
+use delmora_types::settlement::{AgentAction, AgentRecord, Cycle};
+use delmora_types::{MemberId, SecretKey, Slot};
+use futures_util::future::join_all;
+use http::StatusCode;
+use tokio::time::{Instant, sleep};
+
+use crate::error::RequestError;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::{Client, Error};
+
+/// How long a signed record stays valid. One that a failed call has sent can take effect that much later.
+const RECORD_VALIDITY_MS: u64 = 60_000;
+const NO_AGENT_MESSAGE: &str = "this network has no settlement agent, and so no caps, totals or cycles; `delmora configuration propose --settlement-agent` adds one";
+
+/// The result of [`Client::apply_agent_action`].
+#[derive(Clone, Debug)]
+pub struct AppliedAction {
+    /// A state that has the action's effect.
+    pub proved: ProvedState,
+    /// Whether the call sent a record. Otherwise the effect preceded it.
+    pub was_submitted: bool,
+}
+
+fn build_query(min_slot: Slot, cycle: Option<u64>) -> String {
+    let selection = cycle.map_or(String::new(), |cycle| format!("&cycle={cycle}"));
+    format!("min_slot={min_slot}{selection}")
+}
+
+/// Requires that a state of `slot` with `cycles` answers a request: it has the closed `cycle`, or else
+/// it is current, and `cycle` is not one that it has dropped.
+fn check_selection(
+    (slot, cycles): (Slot, &[Cycle]),
+    (min_slot, cycle): (Slot, Option<u64>),
+) -> Result<(), RequestError> {
+    let is_closed = |listed: &Cycle| Some(listed.number) == cycle && listed.last_slot.is_some();
+    let is_dropped = (cycles.first().zip(cycle))
+        .is_some_and(|(first, cycle)| (1..first.number).contains(&cycle));
+    match cycles.iter().any(is_closed) || slot >= min_slot && !is_dropped {
+        true => Ok(()),
+        false => Err(RequestError::Invalid(format!(
+            "the state of slot {slot} does not answer {}",
+            build_query(min_slot, cycle)
+        ))),
+    }
+}
+
+/// Each read is of a slot that is stamped after the call, as in [`Client::wait_for_current_slot`]. With
+/// `cycle`, it is of an earlier slot if the state has dropped that cycle.
+impl Client {
+    /// Returns the verified caps and totals of `member`. It needs the role of that member, or auditor.
+    pub async fn fetch_account(
+        &self,
+        member: MemberId,
+        cycle: Option<u64>,
+    ) -> Result<AccountProof, Error> {
+        let (pool, min_slot) = (&self.pool, self.wait_for_current_slot().await?);
+        let path = &format!(
+            "/v1/members/{member}/account?{}",
+            build_query(min_slot, cycle)
+        );
+        let request_account = async |endpoint: EndpointIndex| {
+            let mut proof: AccountProof = pool.connections[endpoint].get_json(path).await?;
+            if proof.account.member != member {
+                return Err(RequestError::from_invalid(
+                    "the account is another member's",
+                ));
+            }
+            proof
+                .verify_inclusion()
+                .map_err(RequestError::from_invalid)?;
+            let slot = proof.slot_proof.header.slot;
+            check_selection((slot, &proof.account.cycles), (min_slot, cycle))?;
+            let verify = || pool.verifier.accept_slot_proof(&mut proof.slot_proof);
+            pool.verify_response(endpoint, verify).await?;
+            Ok(proof)
+        };
+        // No proof shows that an account is absent, so only every listed validator's 404 ends the read.
+        let find_account = async |endpoint| match request_account(endpoint).await {
+            Err(RequestError::Http {
+                status: StatusCode::NOT_FOUND,
+                detail,
+            }) => Ok(Err(pool.describe_failure(endpoint, detail.escape_debug()))),
+            result => result.map(Ok),
+        };
+        if let (_, Ok(proof)) = pool
+            .read_with_failover(REQUEST_TIMEOUT, find_account)
+            .await?
+        {
+            return Ok(proof);
+        }
+        let answers = pool.read_from_all(find_account).await?.into_iter();
+        let answer = answers.reduce(Result::or).expect("a read has an answer");
+        answer.map_err(Error::Unsupported)
+    }
+
+    /// Returns the verified state, with every member's caps and totals. It needs the role auditor.
+    ///
+    /// # Errors
+    /// [`Error::Unsupported`] if the network has no settlement agent.
+    pub async fn fetch_settlement_state(&self, cycle: Option<u64>) -> Result<ProvedState, Error> {
+        let (pool, min_slot) = (&self.pool, self.wait_for_current_slot().await?);
+        let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
+        let request_state = async |endpoint: EndpointIndex| {
+            let body = pool.connections[endpoint].get_binary(path).await?;
+            let mut proved = ProvedState::decode_body(pool.verifier.get_genesis(), &body)
+                .map_err(RequestError::from_invalid)?;
+            let cycles =
+                (proved.state.get_settlement()).map_or(&[][..], |state| state.get_cycles());
+            check_selection((proved.slot_proof.header.slot, cycles), (min_slot, cycle))?;
+            let verify = || pool.verifier.accept_slot_proof(&mut proved.slot_proof);
+            pool.verify_response(endpoint, verify).await?;
+            Ok(proved)
+        };
+        let (_, proved) = pool
+            .read_with_failover(REQUEST_TIMEOUT, request_state)
+            .await?;
+        match proved.state.get_settlement() {
+            Some(_) => Ok(proved),
+            None => Err(Error::Unsupported(NO_AGENT_MESSAGE.into())),
+        }
+    }
+
+    /// Signs `action` with the settlement agent's `secret_key`, and sends it until a verified state has
+    /// its effect. It sends nothing if the effect exists, so repeating it is safe. With `number`, it signs
+    /// only that record number. It needs the role auditor.
+    ///
+    /// # Errors
+    /// [`Error::RecordRefused`] if the chain would skip the record.
+    pub async fn apply_agent_action(
+        &self,
+        action: &AgentAction,
+        number: Option<u64>,
+        secret_key: &SecretKey,
+    ) -> Result<AppliedAction, Error> {
+        let (started_at, mut sent_record) = (Instant::now(), None::<AgentRecord>);
+        let mut proved = self.fetch_settlement_state(None).await?;
+        loop {
+            let (state, now_ms) = (&proved.state, get_unix_time_ms());
+            let settlement = state.get_settlement().expect("the read requires it");
+            if settlement.has_effect_of(action) {
+                return Ok(AppliedAction {
+                    proved,
+                    was_submitted: sent_record.is_some(),
+                });
+            }
+            self.pool.check_retry(started_at)?;
+            let number = number.unwrap_or(settlement.get_record_count() + 1);
+            // Equal bytes take block space once, through however many validators.
+            let is_current = |record: &AgentRecord| {
+                record.number == number && record.expires_at_ms > now_ms + RECORD_VALIDITY_MS / 2
+            };
+            let record = sent_record
+                .take()
+                .filter(is_current)
+                .unwrap_or_else(|| AgentRecord {
+                    number,
+                    expires_at_ms: now_ms.max(state.get_next_start_ms()) + RECORD_VALIDITY_MS,
+                    action: action.clone(),
+                });
+            let network_id = self.get_genesis().get_network_id();
+            let signed =
+                GovernanceRecord::sign_agent_record(&network_id, secret_key, record.clone());
+            (state.check_record(&signed))
+                .map_err(|error| Error::RecordRefused(error.to_string()))?;
+            let (byte_count, limit) = (
+                signed.to_batch().get_byte_size(),
+                RecordRequest::MAX_BATCH_BYTES,
+            );
+            if byte_count > limit {
+                return Err(Error::RecordRefused(format!(
+                    "the record has {byte_count} bytes, and the limit is {limit}; set fewer caps at once"
+                )));
+            }
+            sent_record = Some(record);
+            let interval_ms = state.get_configuration().get_parameters().slot_interval_ms;
+            let fetch_later = async {
+                sleep(Duration::from_millis(interval_ms)).await;
+                self.fetch_settlement_state(None).await
+            };
+            proved = tokio::select! {
+                never = self.post_agent_record(signed) => match never {},
+                result = fetch_later => result?,
+            };
+        }
+    }
+
+    /// Sends `record` to every listed validator. No answer proves anything, so it never returns.
+    async fn post_agent_record(&self, record: GovernanceRecord) -> std::convert::Infallible {
+        let request = &RecordRequest::from_record(record);
+        let post = async |endpoint: EndpointIndex| {
+            if let Err(error) = self
+                .post_value(endpoint, "/v1/configuration/records", request)
+                .await
+                .and_then(|admission| admission.map_err(RequestError::Transport))
+            {
+                self.pool.record_failure(endpoint, &error);
+            }
+        };
+        join_all(Vec::from_iter((0..self.pool.connections.len()).map(post))).await;
+        std::future::pending().await
+    }
+}
