@@ -3,6 +3,7 @@
 #[path = "../../tests/storage/chain.rs"]
 mod chain;
 mod ledger;
+mod replica;
 mod slow_disk;
 mod state_sync;
 mod wal;
@@ -31,6 +32,8 @@ enum Command {
     Wal(wal::Arguments),
     /// CPU per transfer, index size, memory and restart time of one ledger.
     Ledger(ledger::Arguments),
+    /// CPU per transfer of each stage of a replica, from decoding to the index.
+    Replica(replica::Arguments),
     /// Delays of the WAL behind background I/O, on disks with little spare bandwidth.
     SlowDisk(slow_disk::Arguments),
     /// Time, bytes and memory with which an empty ledger restores its permanent ids.
@@ -50,8 +53,9 @@ fn main() {
     match Arguments::parse().command {
         Some(Command::Wal(arguments)) => wal::run_benchmark(&arguments),
         Some(Command::Ledger(arguments)) => ledger::run_benchmark(&arguments),
+        Some(Command::Replica(arguments)) => replica::run_benchmark(&arguments),
         Some(Command::SlowDisk(arguments)) => slow_disk::run_benchmark(&arguments),
         Some(Command::StateSync(arguments)) => state_sync::run_benchmark(&arguments),
-        None => println!("choose a benchmark: wal, ledger, slow-disk or state-sync"),
+        None => println!("choose a benchmark: wal, ledger, replica, slow-disk or state-sync"),
     }
 }
