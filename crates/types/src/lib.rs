@@ -28,6 +28,7 @@ mod finalized_block;
 mod gap;
 mod genesis;
 pub mod governance;
+mod hash_groups;
 mod identity;
 mod identity_state;
 mod keys;

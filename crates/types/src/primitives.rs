@@ -5,7 +5,6 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::{Hasher, Sha256};
-use commonware_parallel::Sequential;
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_integer {
@@ -148,38 +147,6 @@ impl Hash {
     #[inline]
     pub fn compute(parts: &[&[u8]]) -> Self {
         Self(Sha256::hash(parts).0)
-    }
-
-    /// Returns SHA-256 of each message. With AVX-512, adjacent messages of equal length are hashed
-    /// 16 at a time.
-    pub fn compute_many(messages: &[impl AsRef<[u8]> + Sync]) -> Vec<Self> {
-        let digests = Sha256::hash_many(messages, &Sequential);
-        digests.into_iter().map(|digest| Self(digest.0)).collect()
-    }
-
-    /// Like [`Self::compute_many`] for generated messages, which stay on the stack. Passes each
-    /// hash to `visit`, in order.
-    pub(crate) fn compute_each<const SIZE: usize>(
-        messages: impl Iterator<Item = [u8; SIZE]>,
-        mut visit: impl FnMut(Self),
-    ) {
-        /// The library hashes fewer messages one at a time too, but allocates its result.
-        const MIN_PARALLEL_COUNT: usize = 7;
-        let mut hash_group = |group: &[[u8; SIZE]]| match group.len() {
-            ..MIN_PARALLEL_COUNT => {
-                (group.iter()).for_each(|message| visit(Self::compute(&[message])))
-            }
-            _ => Self::compute_many(group).into_iter().for_each(&mut visit),
-        };
-        let (mut group, mut count) = ([[0; SIZE]; 32], 0);
-        for message in messages {
-            group[count] = message;
-            count = (count + 1) % group.len();
-            if count == 0 {
-                hash_group(&group);
-            }
-        }
-        hash_group(&group[..count]);
     }
 
     /// Returns SHA-256 of [`build_signed_message`]`(domain, parts)`.
