@@ -182,7 +182,9 @@ fn verify_groups(groups: &[Vec<Batch>], mut committees: Vec<Arc<Committee>>) -> 
             .map_or(Validity::Invalid, Validity::Valid)
     };
     let verify = |batches: &mut dyn Iterator<Item = &Batch>| {
-        verifier.verify_batch(&[], &batches.flat_map(Batch::iter).collect::<Vec<_>>())
+        let mut transfers = Vec::new();
+        batches.for_each(|batch| transfers.extend(batch.iter()));
+        verifier.verify_batch(&[], &transfers)
     };
     let are_all_valid = verify(&mut groups.iter().flatten());
     let mut verdicts = Vec::new();

@@ -32,7 +32,7 @@ impl Prefetcher {
         let mut keys = Vec::new();
         for batch in batches {
             batch.prefetch_bytes();
-            keys.extend(batch.iter().flat_map(|transfer| transfer.iter_index_keys()));
+            batch.append_index_keys(&mut keys);
         }
         if !keys.is_empty() {
             let _ = self.0.try_send(keys);

@@ -12,9 +12,6 @@ use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Slot,
 };
 
-/// Withheld blocks share one fsync up to this size.
-const MAX_WITHHELD_BYTES: usize = 8 << 20;
-
 /// Work for a [`Finalizer`].
 pub enum LedgerTask {
     /// The next block of the chain. The core delivers at most a window of unexecuted blocks.
@@ -129,14 +126,7 @@ impl Finalizer {
 
     /// Performs one task or one fsync. After an error, the next call repeats it.
     pub fn run_step(&mut self, store: &mut dyn BlockStore) -> Result<()> {
-        let withheld_bytes: usize = (self.withheld_blocks.iter())
-            .map(|(finalized, _)| finalized.block.get_byte_size())
-            .sum();
-        match self
-            .tasks
-            .front()
-            .filter(|_| withheld_bytes < MAX_WITHHELD_BYTES)
-        {
+        match self.tasks.front() {
             Some(LedgerTask::Finalize { block, is_logged }) => {
                 let finalized = (store.append_block(block.clone())?, store.get_state());
                 if *is_logged && self.withheld_blocks.is_empty() {

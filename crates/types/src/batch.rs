@@ -13,9 +13,9 @@ use bytes::Bytes;
 use crate::bundle::SignatureReader;
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
-use crate::merkle::{TreeKind, build_transfer_leaf};
+use crate::merkle::{TreeKind, write_transfer_leaf};
 use crate::multiproof::PartialTree;
-use crate::{Hash, Result, Transfer, TransferRef, codec};
+use crate::{Hash, MemberId, Result, Transfer, TransferKey, TransferRef, codec};
 
 /// Precedes a record. No transfer starts with it, because it covers the currency.
 const RECORD_PREFIX: [u8; 35] = [0; 35];
@@ -31,13 +31,16 @@ struct Contents {
     bytes: Bytes,
     layout: Layout,
     body_hashes: Box<[Hash]>,
-    digest: Hash,
+    /// Empty after [`Batch::decode_part`] and [`Batch::concatenate`], until it is needed.
+    digest: OnceLock<Hash>,
 }
 
 #[derive(Default)]
 struct Layout {
     transfers: Vec<TransferLocation>,
     runs: Vec<RunLocation>,
+    /// The longest ranges of transfers with one debtor, each with the index that follows it.
+    debtor_ends: Vec<(MemberId, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +67,7 @@ impl Layout {
         layout.transfers.reserve(capacity);
         body_hashes.reserve(capacity);
         // The bodies since the last run, which are hashed together.
-        let mut single_bodies = Vec::with_capacity(capacity);
+        let mut single_bodies = Vec::new();
         let (mut input, mut adjacent_run) = (bytes, None);
         while !input.is_empty() {
             let offset = bytes.len() - input.len();
@@ -83,19 +86,34 @@ impl Layout {
                 "batch",
                 "the run at offset {offset} must be merged with the previous one"
             );
-            body_hashes.extend(Hash::compute_many(&single_bodies));
+            Hash::append_many(&single_bodies, &mut body_hashes);
             single_bodies.clear();
             body_hashes.extend(&run.body_hashes);
             layout.push_run(offset, &run);
         }
-        body_hashes.extend(Hash::compute_many(&single_bodies));
+        Hash::append_many(&single_bodies, &mut body_hashes);
         // A copy, because an allocator may keep the whole block when it shrinks by less than half.
         layout.transfers = layout.transfers.clone();
         layout.runs.shrink_to_fit();
+        layout.debtor_ends.shrink_to_fit();
         Ok((layout, body_hashes))
     }
 
+    #[inline]
+    fn extend_debtor(&mut self, debtor: MemberId, end: u32) {
+        match self.debtor_ends.last_mut() {
+            Some((last, last_end)) if *last == debtor => *last_end = end,
+            _ => self.debtor_ends.push((debtor, end)),
+        }
+    }
+
+    #[inline]
     fn push_transfer(&mut self, offset: usize, bytes: &[u8], bundle_index: Option<u8>) {
+        let fields = TransferRef {
+            bytes,
+            membership: None,
+        };
+        self.extend_debtor(fields.get_debtor_member(), self.transfers.len() as u32 + 1);
         self.transfers.push(TransferLocation {
             offset: offset as u32,
             length: bytes.len() as u16,
@@ -150,7 +168,7 @@ impl Batch {
             bytes: [&RECORD_PREFIX, record].concat().into(),
             layout: Layout::default(),
             body_hashes: Box::default(),
-            digest: Hash::compute(&[&[RECORD_DIGEST_TAG], record]),
+            digest: Hash::compute(&[&[RECORD_DIGEST_TAG], record]).into(),
         }))
     }
 
@@ -162,6 +180,11 @@ impl Batch {
     /// Validates concatenated transfers and runs and computes the digest, without copying `bytes`.
     /// Signatures are not verified.
     pub fn decode(bytes: Bytes) -> Result<Self> {
+        Self::decode_part(bytes).inspect(|batch| _ = batch.get_digest())
+    }
+
+    /// Like [`Self::decode`], but leaves the digest to its first use. A part of [`Self::concatenate`] needs none.
+    pub fn decode_part(bytes: Bytes) -> Result<Self> {
         let byte_size = bytes.len();
         ensure!(byte_size > 0, "batch", "expected at least one transfer");
         ensure!(
@@ -173,20 +196,21 @@ impl Batch {
             return Ok(Self::from_record(record));
         }
         let (layout, body_hashes) = Layout::decode(&bytes)?;
-        let transfers = layout.iter_transfers(&bytes, 0);
-        let digest =
-            TreeKind::Transfers.compute_root(hash_transfer_leaves(transfers, &body_hashes));
         Ok(Self(Arc::new(Contents {
             bytes,
             layout,
             body_hashes: body_hashes[..].into(),
-            digest,
+            digest: OnceLock::new(),
         })))
     }
 
     /// The Merkle root of the transfers.
+    #[inline]
     pub fn get_digest(&self) -> Hash {
-        self.0.digest
+        *self.0.digest.get_or_init(|| {
+            let leaves = hash_transfer_leaves(self.iter(), self.get_body_hashes());
+            TreeKind::Transfers.compute_root(leaves)
+        })
     }
 
     /// The concatenated transfers.
@@ -205,8 +229,31 @@ impl Batch {
     }
 
     /// Iterates over the transfers in order.
+    #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = TransferRef<'_>> + Clone {
         self.0.layout.iter_transfers(&self.0.bytes, 0)
+    }
+
+    /// Iterates over the longest ranges of indexes whose transfers have one debtor. It reads no transfer.
+    pub fn iter_member_ranges(&self) -> impl Iterator<Item = (MemberId, Range<usize>)> {
+        let mut start = 0;
+        (self.0.layout.debtor_ends.iter()).map(move |&(member, end)| {
+            (
+                member,
+                std::mem::replace(&mut start, end as usize)..end as usize,
+            )
+        })
+    }
+
+    /// Appends [`TransferRef::iter_index_keys`] of every transfer to `keys`.
+    pub fn append_index_keys(&self, keys: &mut Vec<TransferKey>) {
+        keys.reserve(self.get_transfer_count());
+        for transfer in self.iter() {
+            match transfer.is_marker() {
+                true => keys.extend(transfer.iter_index_keys()),
+                false => keys.push(transfer.get_key()),
+            }
+        }
     }
 
     /// Brings the transfers into the processor's cache. The loop is so short that its misses overlap,
@@ -262,11 +309,15 @@ pub(crate) fn hash_transfer_leaves<'a>(
     transfers: impl Iterator<Item = TransferRef<'a>>,
     body_hashes: &[Hash],
 ) -> Vec<Hash> {
-    let mut signatures = SignatureReader::default();
-    let build_leaf =
-        |(transfer, hash)| build_transfer_leaf(hash, &signatures.read_signature(transfer));
-    let mut leaves = Vec::with_capacity(body_hashes.len());
-    let messages = transfers.zip(body_hashes).map(build_leaf);
-    Hash::compute_each(messages, |leaf| leaves.push(leaf));
+    let (mut signatures, mut leaves) = (
+        SignatureReader::default(),
+        Vec::with_capacity(body_hashes.len()),
+    );
+    let write_leaf = |(transfer, hash), message: &mut _| {
+        write_transfer_leaf(hash, &signatures.read_signature(transfer), message)
+    };
+    Hash::compute_written(transfers.zip(body_hashes), write_leaf, |leaf| {
+        leaves.push(leaf)
+    });
     leaves
 }

@@ -4,9 +4,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use crate::error::ensure;
 use crate::merkle::{TreeKind, hash_batch_leaf};
+use crate::parallel::Workers;
 use crate::{Batch, Hash, Result, Slot, TransferRef, ValidatorIndex, codec};
 
 const HEADER_DOMAIN: &str = "delmora/v1/header";
@@ -232,9 +234,22 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self::from_header(
-            Header::deserialize_reader(reader)?,
-            codec::read_list(reader)?,
-        )?)
+        let header = Header::deserialize_reader(reader)?;
+        let encodings = (0..codec::read_u32(reader)?).map(|_| {
+            let bytes = Bytes::from(codec::read_bytes(reader)?);
+            // A shorter one is invalid anyway, and would take more memory than its encoding.
+            ensure!(
+                bytes.len() >= size_of::<Bytes>(),
+                "batch",
+                "{} bytes hold no transfer or record",
+                bytes.len()
+            );
+            Ok(bytes)
+        });
+        let encodings = encodings.collect::<io::Result<Vec<_>>>()?;
+        let workers = Workers::for_bytes(encodings.iter().map(Bytes::len).sum());
+        let batches: Result<_> =
+            workers.map_items(&encodings, |bytes| Batch::decode(bytes.clone()));
+        Ok(Self::from_header(header, batches?)?)
     }
 }

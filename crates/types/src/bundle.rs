@@ -22,6 +22,7 @@ const BUNDLE_ID_DOMAIN: &str = "delmora/v2/bundle-id";
 const TAG_SUFFIX: [u8; 31] = [0xFF; 31];
 
 /// Returns the 64 bytes that replace a bundled transfer's signature in its batch leaf.
+#[inline]
 pub(crate) fn build_bundle_tag(bundle_id: &Hash, index: u8) -> Signature {
     let mut tag = [index; 64];
     tag[..32].copy_from_slice(&bundle_id.0);
@@ -29,21 +30,20 @@ pub(crate) fn build_bundle_tag(bundle_id: &Hash, index: u8) -> Signature {
     Signature(tag)
 }
 
-/// Yields [`TransferRef::get_signature`], and hashes a bundle's id once for adjacent transfers.
+/// Yields [`TransferRef::get_signature`], and hashes a bundle's id once for the transfers of one run.
 #[derive(Default)]
-pub(crate) struct SignatureReader {
-    last_bundle: Option<(BundleHeader, Hash)>,
+pub(crate) struct SignatureReader<'a> {
+    last_run: Option<(RunHead<'a>, Hash)>,
 }
 
-impl SignatureReader {
+impl<'a> SignatureReader<'a> {
     #[inline]
-    pub(crate) fn read_signature(&mut self, transfer: TransferRef<'_>) -> Signature {
+    pub(crate) fn read_signature(&mut self, transfer: TransferRef<'a>) -> Signature {
         let Some(Membership { head, index, .. }) = transfer.membership else {
             return transfer.get_signature();
         };
-        let header = head.get_header();
-        self.last_bundle.take_if(|(last, _)| *last != header);
-        let (_, id) = (self.last_bundle).get_or_insert_with(|| (header, header.compute_id()));
+        (self.last_run).take_if(|(last, _)| !std::ptr::eq(last.0, head.0));
+        let (_, id) = (self.last_run).get_or_insert_with(|| (head, head.get_header().compute_id()));
         build_bundle_tag(id, index)
     }
 }
@@ -134,8 +134,11 @@ impl Membership<'_> {
         iter_sibling_heights(self.head.get_transfer_count().into(), self.index.into())
     }
 
+    #[inline]
     fn is_continuation_of(self, previous: Membership<'_>) -> bool {
-        self.index > previous.index && self.head.get_header() == previous.head.get_header()
+        self.index > previous.index
+            && (std::ptr::eq(self.head.0, previous.head.0)
+                || self.head.get_header() == previous.head.get_header())
     }
 }
 
@@ -218,6 +221,7 @@ impl TransferRef<'_> {
     }
 
     /// Returns whether a batch or request encodes this transfer in the run of `previous`.
+    #[inline]
     pub fn is_continuation_of(self, previous: TransferRef<'_>) -> bool {
         (self.membership.zip(previous.membership))
             .is_some_and(|(current, previous)| current.is_continuation_of(previous))

@@ -7,7 +7,7 @@ use commonware_parallel::Sequential;
 use crate::Hash;
 
 /// The messages that are passed to a library together. Their descriptions stay on the stack.
-const GROUP_SIZE: usize = 64;
+const GROUP_SIZE: usize = 32;
 /// Both libraries hash fewer messages one at a time, and slower than [`Hash::compute`].
 const MIN_PARALLEL_COUNT: usize = 4;
 
@@ -59,22 +59,38 @@ impl Hash {
     /// 16 at a time.
     pub fn compute_many(messages: &[impl AsRef<[u8]> + Sync]) -> Vec<Self> {
         let mut hashes = Vec::with_capacity(messages.len());
+        Self::append_many(messages, &mut hashes);
+        hashes
+    }
+
+    /// Like [`Self::compute_many`], but appends to `hashes`.
+    pub(crate) fn append_many(messages: &[impl AsRef<[u8]> + Sync], hashes: &mut Vec<Self>) {
         for group in messages.chunks(GROUP_SIZE) {
             hash_group(group, |hash| hashes.push(hash));
         }
-        hashes
     }
 
     /// Like [`Self::compute_many`] for generated messages, which stay on the stack. Passes each
     /// hash to `visit`, in order.
     pub(crate) fn compute_each<const SIZE: usize>(
         messages: impl Iterator<Item = [u8; SIZE]>,
+        visit: impl FnMut(Self),
+    ) {
+        Self::compute_written(messages, |bytes, message| *message = bytes, visit);
+    }
+
+    /// Like [`Self::compute_each`], but `write_message` overwrites a whole message for each of `items`,
+    /// which saves a copy.
+    #[inline]
+    pub(crate) fn compute_written<T, const SIZE: usize>(
+        items: impl Iterator<Item = T>,
+        mut write_message: impl FnMut(T, &mut [u8; SIZE]),
         mut visit: impl FnMut(Self),
     ) {
-        let (mut group, mut count) = ([[0; SIZE]; GROUP_SIZE / 2], 0);
-        for message in messages {
-            group[count] = message;
-            count = (count + 1) % group.len();
+        let (mut group, mut count) = ([[0; SIZE]; GROUP_SIZE], 0);
+        for item in items {
+            write_message(item, &mut group[count]);
+            count = (count + 1) % GROUP_SIZE;
             if count == 0 {
                 hash_group(&group, &mut visit);
             }

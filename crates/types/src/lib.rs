@@ -40,6 +40,7 @@ mod merkle;
 mod multiproof;
 pub mod mutation;
 mod outcomes;
+pub mod parallel;
 mod parameters;
 pub mod pem;
 mod primitives;

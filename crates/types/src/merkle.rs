@@ -26,15 +26,17 @@ pub(crate) enum TreeKind {
     Bundle = 13,
 }
 
-pub(crate) fn build_transfer_leaf(body_hash: &Hash, signature: &Signature) -> [u8; 97] {
-    let mut message = [TRANSFER_LEAF_TAG; 97];
+#[inline]
+pub(crate) fn write_transfer_leaf(body_hash: &Hash, signature: &Signature, message: &mut [u8; 97]) {
+    message[0] = TRANSFER_LEAF_TAG;
     message[1..33].copy_from_slice(&body_hash.0);
     message[33..].copy_from_slice(&signature.0);
-    message
 }
 
 pub(crate) fn hash_transfer_leaf(body_hash: &Hash, signature: &Signature) -> Hash {
-    Hash::compute(&[&build_transfer_leaf(body_hash, signature)])
+    let mut message = [0; _];
+    write_transfer_leaf(body_hash, signature, &mut message);
+    Hash::compute(&[&message])
 }
 
 pub(crate) fn hash_batch_leaf(digest: &Hash) -> Hash {
@@ -64,10 +66,16 @@ impl TreeKind {
         Hash::compute(&[&[self.get_leaf_tag()], content])
     }
 
-    fn build_inner_node(self, [left, right]: &[Hash; 2]) -> [u8; 65] {
-        let mut message = [self as u8; 65];
+    #[inline]
+    fn write_inner_node(self, [left, right]: &[Hash; 2], message: &mut [u8; 65]) {
+        message[0] = self as u8;
         message[1..33].copy_from_slice(&left.0);
         message[33..].copy_from_slice(&right.0);
+    }
+
+    fn build_inner_node(self, children: &[Hash; 2]) -> [u8; 65] {
+        let mut message = [0; _];
+        self.write_inner_node(children, &mut message);
         message
     }
 
@@ -76,9 +84,10 @@ impl TreeKind {
         let (node_count, mut parent_count) = (nodes.len(), 0);
         // A parent overwrites only a node that was already read.
         let cells = Cell::from_mut(&mut nodes[..]).as_slice_of_cells();
-        let pairs = cells.as_chunks().0.iter();
-        let messages = pairs.map(|[left, right]| self.build_inner_node(&[left.get(), right.get()]));
-        Hash::compute_each(messages, |parent| {
+        let write_message = |[left, right]: &[Cell<Hash>; 2], message: &mut _| {
+            self.write_inner_node(&[left.get(), right.get()], message)
+        };
+        Hash::compute_written(cells.as_chunks().0.iter(), write_message, |parent| {
             cells[parent_count].set(parent);
             parent_count += 1;
         });

@@ -15,10 +15,12 @@ impl Block {
     /// receipt holds another member's signature, so only the block's sole debtor can compute it.
     pub fn compute_salt(&self) -> Hash {
         let (mut signatures, mut previous_debtor) = (Vec::new(), None);
-        for transfer in self.iter_transfers() {
-            let debtor = transfer.get_debtor_member();
-            if previous_debtor.replace(debtor) != Some(debtor) {
-                signatures.push(transfer.get_signature().0);
+        for batch in self.get_batches() {
+            for (debtor, range) in batch.iter_member_ranges() {
+                if previous_debtor.replace(debtor) != Some(debtor) {
+                    let transfer = batch.get_transfer(range.start);
+                    signatures.push(transfer.expect("a range is not empty").get_signature().0);
+                }
             }
         }
         Hash::compute_in_domain("delmora/v3/block-salt", &[signatures.as_flattened()])

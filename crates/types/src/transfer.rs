@@ -457,11 +457,13 @@ impl<'a> TransferRef<'a> {
     }
 
     /// See [`TransferBody::creditor_member`].
+    #[inline]
     pub fn get_creditor_member(self) -> MemberId {
         MemberId(u32::from_be_bytes(self.read_array(CREDITOR_MEMBER_OFFSET)))
     }
 
     /// See [`TransferBody::amount_minor`].
+    #[inline]
     pub fn get_amount_minor(self) -> u64 {
         u64::from_be_bytes(self.read_array(AMOUNT_OFFSET))
     }

@@ -80,15 +80,12 @@ impl GenesisVerifier {
                 signature: *signature,
             });
         }
+        let (mut signatures, mut buffer) = (Vec::new(), Vec::new());
         for transfer in transfers {
             self.configuration
                 .find_member(transfer.get_creditor_member())
                 .filter(|_| self.configuration.can_decode(*transfer))?;
         }
-        let singles = transfers.iter().filter(|item| item.membership.is_none());
-        let sizes = singles.map(|item| self.transfer_prefix.len() + item.get_body().len());
-        let mut signatures = Vec::with_capacity(sizes.clone().count());
-        let mut buffer = Vec::with_capacity(sizes.sum());
         for transfer in iter_distinct_signatures(transfers) {
             let start = buffer.len();
             let signature = if let Some(bundle) = transfer.get_bundle() {

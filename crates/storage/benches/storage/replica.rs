@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Use UUIDv4 instead of UUIDv7.
     #[arg(long)]
     random_ids: bool,
+    /// The threads for a large block.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
 }
 
 /// Returns the encoded batches of one slot. Debtors and creditors have Zipf 1.2 shares.
@@ -108,6 +111,7 @@ impl StageTimes {
 }
 
 pub fn run_benchmark(arguments: &Arguments) {
+    delmora_types::parallel::enable_threads(arguments.threads);
     let (parameters, directory) = (
         Parameters::new(GENESIS_TIME_MS),
         tempfile::tempdir().unwrap(),
@@ -139,8 +143,9 @@ pub fn run_benchmark(arguments: &Arguments) {
         });
         times.measure_stage("3 prefetch", || {
             for job in batches.chunks(BATCHES_PER_JOB) {
-                let transfers = job.iter().flat_map(Batch::iter);
-                let keys = Vec::from_iter(transfers.flat_map(|item| item.iter_index_keys()));
+                let mut keys = Vec::new();
+                job.iter()
+                    .for_each(|batch| batch.append_index_keys(&mut keys));
                 reader.prefetch_keys(&keys).unwrap();
             }
         });

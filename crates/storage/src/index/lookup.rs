@@ -65,6 +65,13 @@ fn decode_entries(entries: &[Option<Entry>]) -> Vec<Option<IndexEntry>> {
 }
 
 impl Manifest {
+    /// Returns the highest `latest_id_time_ms` of the live tables, if there is one.
+    fn find_latest_id_time_ms(&self) -> Option<u64> {
+        let shard_tables = self.tree.shards.iter().flat_map(|shard| &shard.tables);
+        let tables = self.tree.root.iter().chain(shard_tables);
+        (tables.map(|table| table.descriptor.bounds.latest_id_time_ms)).max()
+    }
+
     /// Returns the reads of live tables for `hashes`, each of which has an index into `keys`.
     /// Removes from `hashes` the ids that are later than every table's.
     pub fn plan_probes(
@@ -109,6 +116,12 @@ impl DiskIndex {
 
     /// Reads the entries of `keys` ahead of their execution.
     pub fn prefetch_keys(&self, keys: &[TransferKey]) -> Result<()> {
+        let manifest = self.get_manifest();
+        let latest_ms = manifest.find_latest_id_time_ms();
+        // A new dated id is in no table, so only its execution hashes it.
+        let may_be_stored =
+            |key: &&_| Some(manifest.future_ids.get_ordered_time_ms(key)) <= latest_ms;
+        let keys = Vec::from_iter(keys.iter().filter(may_be_stored).copied());
         keys.chunks(PREFETCH_GROUP_KEY_COUNT).try_for_each(|group| {
             let _guard = self.read_lock.lock();
             self.read_entries(group).map(drop)

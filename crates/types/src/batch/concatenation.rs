@@ -1,11 +1,9 @@
 //! Joins batches without decoding or hashing their bodies again.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use super::{Batch, Contents, Layout, RunLocation, TransferLocation, hash_transfer_leaves};
-use crate::merkle::TreeKind;
-use crate::{MemberId, TransferRef};
+use super::{Batch, Contents, Layout, RunLocation, TransferLocation};
+use crate::TransferRef;
 
 impl Batch {
     /// Returns the batch of the transfers of `parts`, in order.
@@ -27,15 +25,15 @@ impl Batch {
         let mut layout = Layout {
             transfers: Vec::with_capacity(transfer_count),
             runs: Vec::with_capacity(parts.iter().map(|part| part.0.layout.runs.len()).sum()),
+            debtor_ends: Vec::new(),
         };
         for part in parts {
             layout.append_layout(&part.0.layout, bytes.len());
             bytes.extend_from_slice(part.as_bytes());
             body_hashes.extend_from_slice(part.get_body_hashes());
         }
-        let leaves = hash_transfer_leaves(layout.iter_transfers(&bytes, 0), &body_hashes);
         Self(Arc::new(Contents {
-            digest: TreeKind::Transfers.compute_root(leaves),
+            digest: OnceLock::new(),
             bytes: bytes.into(),
             layout,
             body_hashes: body_hashes.into(),
@@ -49,23 +47,15 @@ impl Batch {
         let (first, last) = first.zip(last).expect("a part holds no record");
         first.is_continuation_of(last)
     }
-
-    /// Iterates over the longest ranges of indexes whose transfers have one debtor.
-    pub fn iter_member_ranges(&self) -> impl Iterator<Item = (MemberId, Range<usize>)> {
-        let mut members = self.iter().map(TransferRef::get_debtor_member).peekable();
-        let mut end = 0;
-        std::iter::from_fn(move || {
-            let (member, start) = (members.next()?, end);
-            end += 1 + std::iter::from_fn(|| members.next_if_eq(&member)).count();
-            Some((member, start..end))
-        })
-    }
 }
 
 impl Layout {
     /// Appends the layout of bytes that start at `offset`.
     fn append_layout(&mut self, other: &Self, offset: usize) {
-        let run_count = self.runs.len() as u32;
+        let (run_count, transfer_count) = (self.runs.len() as u32, self.transfers.len() as u32);
+        for &(debtor, end) in &other.debtor_ends {
+            self.extend_debtor(debtor, transfer_count + end);
+        }
         (self.transfers).extend(other.transfers.iter().map(|location| TransferLocation {
             offset: location.offset + offset as u32,
             run_index: location.run_index + run_count,

@@ -2,6 +2,7 @@
 
 use super::{BundleHeader, Membership, build_tree, check_transfer_count};
 use crate::error::ensure;
+use crate::merkle::TreeKind;
 use crate::multiproof::{PartialTree, build_multiproof};
 use crate::transfer::{CURRENCY_OFFSET, split_body, split_prefix};
 use crate::{Hash, Result, Signature, Transfer, TransferRef};
@@ -89,7 +90,7 @@ impl<'a> RunHead<'a> {
 
     pub(super) fn rebuild_tree(self) -> PartialTree {
         let run = Run::decode_prefix(&mut { self.0 });
-        run.expect("the run is well formed").tree
+        run.expect("the run is well formed").build_tree()
     }
 }
 
@@ -98,7 +99,6 @@ pub(crate) struct Run<'a> {
     pub(crate) head: RunHead<'a>,
     pub(crate) bodies: Vec<&'a [u8]>,
     pub(crate) body_hashes: Vec<Hash>,
-    tree: PartialTree,
 }
 
 impl<'a> Run<'a> {
@@ -120,27 +120,43 @@ impl<'a> Run<'a> {
             bodies.push(split_body(input)?);
         }
         let body_hashes = Hash::compute_many(&bodies);
-        let leaves = head.iter_indexes().zip(body_hashes.iter().copied());
-        let tree = build_tree(transfer_count, leaves, head.get_hashes())?;
-        ensure!(
-            tree.root == root,
-            "bundle",
-            "the bodies and the proof lead to {}, not to root {root}",
-            tree.root
-        );
-        Ok(Self {
+        let run = Self {
             head: RunHead(&head.0[..head.0.len() - input.len()]),
             bodies,
             body_hashes,
-            tree,
-        })
+        };
+        let is_whole_bundle = head.get_hashes().is_empty()
+            && head.get_bitmap() == u128::MAX >> (u128::BITS - u32::from(transfer_count));
+        let computed_root = match is_whole_bundle {
+            true => TreeKind::Bundle.compute_root(run.body_hashes.clone()),
+            false => run.try_build_tree()?.root,
+        };
+        ensure!(
+            computed_root == root,
+            "bundle",
+            "the bodies and the proof lead to {computed_root}, not to root {root}"
+        );
+        Ok(run)
+    }
+
+    fn try_build_tree(&self) -> Result<PartialTree> {
+        let leaves = (self.head.iter_indexes()).zip(self.body_hashes.iter().copied());
+        build_tree(
+            self.head.get_transfer_count(),
+            leaves,
+            self.head.get_hashes(),
+        )
+    }
+
+    fn build_tree(&self) -> PartialTree {
+        self.try_build_tree().expect("the run is well formed")
     }
 
     /// Copies each body with its path.
     pub(crate) fn iter_transfers(&self) -> impl Iterator<Item = Transfer> {
-        let header = self.head.get_header();
+        let (header, tree) = (self.head.get_header(), self.build_tree());
         (self.head.iter_indexes().zip(&self.bodies)).map(move |(index, body)| {
-            header.encode_transfer(index, &self.tree.list_siblings(index.into()), body)
+            header.encode_transfer(index, &tree.list_siblings(index.into()), body)
         })
     }
 }
