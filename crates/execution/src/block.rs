@@ -28,16 +28,19 @@ impl KeyTable {
     }
 
     /// Returns the index of `key`, which it adds if it is new.
+    #[inline]
     fn assign_index(&mut self, key: TransferKey) -> usize {
         let Self {
             keys,
             indexes,
             hasher,
         } = self;
+        let hash_key =
+            |key: &TransferKey| hasher.hash_one((u128::from_ne_bytes(key.id), key.debtor_member));
         let entry = indexes.entry(
-            hasher.hash_one(key),
+            hash_key(&key),
             |index| keys[*index as usize] == key,
-            |index| hasher.hash_one(keys[*index as usize]),
+            |index| hash_key(&keys[*index as usize]),
         );
         let entry = entry.or_insert_with(|| {
             keys.push(key);
@@ -60,17 +63,66 @@ struct Executor<'a> {
     extensions: Vec<IndexUpdate>,
 }
 
-impl Executor<'_> {
-    /// `last_ms` is the last timestamp at which `transfer` is valid.
+/// A transfer whose timestamp is valid.
+#[derive(Clone, Copy)]
+struct Candidate {
+    key_index: u32,
+    /// The last timestamp at which it is valid.
+    last_ms: u64,
+}
+
+/// The outcome of a transfer that is no candidate.
+type Screening = Result<Candidate, Outcome>;
+
+impl<'a> Executor<'a> {
+    /// Checks the timestamp of each transfer of `block`, and reads the entries of their keys.
+    fn read_entries<I: TransferIndex + ?Sized>(
+        state: &'a ChainState,
+        rules: IdRules,
+        block: &'a Block,
+        index: &I,
+    ) -> Result<(Self, Vec<Screening>), I::Error> {
+        let (header, transfer_count) = (block.get_header(), block.get_transfer_count());
+        let mut table = KeyTable::with_capacity(transfer_count);
+        let mut candidates = Vec::with_capacity(transfer_count);
+        for batch in block.get_batches() {
+            batch.prefetch_bytes();
+            candidates.extend(batch.iter().map(|transfer| {
+                let last_ms = check_timestamp(rules, transfer, header.timestamp_ms)?;
+                if transfer.is_marker() {
+                    (transfer.iter_index_keys()).for_each(|key| _ = table.assign_index(key));
+                }
+                let key_index = table.assign_index(transfer.get_key()) as u32;
+                Ok(Candidate { key_index, last_ms })
+            }));
+        }
+        let (mut entries, start_ms) = (index.find_entries(&table.keys)?, state.get_next_start_ms());
+        for entry in &mut entries {
+            entry.take_if(|entry| entry.retain_until_ms < start_ms);
+        }
+        let executor = Self {
+            rules,
+            header,
+            identity: state.get_identity().cloned(),
+            caps: (state.get_settlement()).and_then(SettlementState::start_cap_check),
+            table,
+            entries,
+            extensions: Vec::new(),
+        };
+        Ok((executor, candidates))
+    }
+
+    #[inline]
     fn execute_transfer(
         &mut self,
         transfer: TransferRef<'_>,
-        fingerprints: Fingerprints,
-        (key_index, last_ms): (usize, u64),
+        fingerprints: &Fingerprints,
+        Candidate { key_index, last_ms }: Candidate,
     ) -> Outcome {
+        let key_index = key_index as usize;
         let (key, entry) = (transfer.get_key(), self.entries[key_index]);
         let outcome = decide_id(self.identity.as_ref(), transfer, entry.as_ref(), || {
-            fingerprints
+            *fingerprints
         });
         let outcome = apply_cap(self.caps.as_mut(), transfer, outcome);
         if outcome.uses_id() {
@@ -84,7 +136,7 @@ impl Executor<'_> {
             self.entries[key_index] =
                 Some(
                     self.rules
-                        .build_entry(&key, self.header, &fingerprints, outcome),
+                        .build_entry(&key, self.header, fingerprints, outcome),
                 );
             (imported.into_iter()).for_each(|(index, entry)| self.extend_entry(index, entry));
         } else if let Some(entry) = entry
@@ -172,39 +224,29 @@ pub fn execute_block<I: TransferIndex + ?Sized>(
     block: &Block,
     index: &I,
 ) -> Result<ExecutedBlock, I::Error> {
-    state.apply_block(block, |rules, fingerprints| {
-        let header = block.get_header();
-        let mut table = KeyTable::with_capacity(block.get_transfer_count());
-        let candidates = Vec::from_iter(block.iter_transfers().map(|transfer| {
-            let last_ms = check_timestamp(rules, transfer, header.timestamp_ms)?;
-            if transfer.is_marker() {
-                (transfer.iter_index_keys()).for_each(|key| _ = table.assign_index(key));
+    let prepare = |rules| Executor::read_entries(state, rules, block, index);
+    state.apply_block(
+        block,
+        prepare,
+        |(mut executor, candidates), fingerprints| {
+            let mut outcomes = Vec::with_capacity(candidates.len());
+            for ((batch, candidates), fingerprints) in
+                block.iter_batch_items(&candidates).zip(fingerprints)
+            {
+                let transfers = batch.iter().zip(fingerprints).zip(candidates);
+                outcomes.extend(transfers.map(|((transfer, fingerprints), candidate)| {
+                    match candidate {
+                        Ok(candidate) => {
+                            executor.execute_transfer(transfer, fingerprints, *candidate)
+                        }
+                        Err(outcome) => *outcome,
+                    }
+                }));
             }
-            Ok((table.assign_index(transfer.get_key()), last_ms))
-        }));
-        let (mut entries, start_ms) = (index.find_entries(&table.keys)?, state.get_next_start_ms());
-        for entry in &mut entries {
-            entry.take_if(|entry| entry.retain_until_ms < start_ms);
-        }
-        let mut executor = Executor {
-            rules,
-            header,
-            identity: state.get_identity().cloned(),
-            caps: (state.get_settlement()).and_then(SettlementState::start_cap_check),
-            table,
-            entries,
-            extensions: Vec::new(),
-        };
-        let transfers = block.iter_transfers().zip(fingerprints).zip(candidates);
-        let outcomes = Vec::from_iter(transfers.map(|((transfer, fingerprints), candidate)| {
-            candidate.map_or_else(
-                |outcome| outcome,
-                |candidate| executor.execute_transfer(transfer, *fingerprints, candidate),
-            )
-        }));
-        Ok(Decisions {
-            outcomes,
-            extensions: executor.extensions,
-        })
-    })
+            Decisions {
+                outcomes,
+                extensions: executor.extensions,
+            }
+        },
+    )
 }

@@ -14,6 +14,7 @@ use crate::legacy;
 
 /// Returns the block timestamps at which `transfer` can take effect, or `None` without a deadline.
 /// The range is empty if the window before the deadline and the range of a dated id do not overlap.
+#[inline]
 pub fn get_validity_ms(rules: IdRules, transfer: TransferRef<'_>) -> Option<RangeInclusive<u64>> {
     let Some(window_ms) = rules.get_window_ms() else {
         return Some(legacy::get_version_1_validity_ms(transfer));
@@ -28,6 +29,7 @@ pub fn get_validity_ms(rules: IdRules, transfer: TransferRef<'_>) -> Option<Rang
 }
 
 /// Returns the last timestamp at which `transfer` is valid, or its outcome if `timestamp_ms` excludes it.
+#[inline]
 pub(crate) fn check_timestamp(
     rules: IdRules,
     transfer: TransferRef<'_>,
@@ -45,6 +47,7 @@ pub(crate) fn check_timestamp(
 
 /// Returns the outcome of a `transfer` with a valid timestamp. `entry` is the one of its key that
 /// counts, and `identity` is `None` before protocol version 4.
+#[inline]
 pub(crate) fn decide_id(
     identity: Option<&IdentityState>,
     transfer: TransferRef<'_>,

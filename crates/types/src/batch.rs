@@ -263,6 +263,14 @@ impl Batch {
         std::hint::black_box(bytes.fold(0, |result, byte| result ^ byte));
     }
 
+    /// Returns the range of [`Self::as_bytes`] that holds the body of `transfer`, which is one of this batch.
+    #[inline]
+    pub fn locate_body(&self, transfer: TransferRef<'_>) -> Range<usize> {
+        let body = transfer.get_body();
+        let offset = body.as_ptr().addr() - self.0.bytes.as_ptr().addr();
+        offset..offset + body.len()
+    }
+
     /// Returns the transfer at `index` in constant time.
     pub fn get_transfer(&self, index: usize) -> Option<TransferRef<'_>> {
         self.0.layout.iter_transfers(&self.0.bytes, index).next()

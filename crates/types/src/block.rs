@@ -209,6 +209,19 @@ impl Block {
         })
     }
 
+    /// Iterates over the batches, each with its part of `items`, which has one element for each transfer.
+    /// Nested loops over these are faster than one over [`Self::iter_transfers`].
+    pub fn iter_batch_items<'a, T>(
+        &'a self,
+        mut items: &'a [T],
+    ) -> impl Iterator<Item = (&'a Batch, &'a [T])> {
+        self.batches.iter().map(move |batch| {
+            batch.prefetch_bytes();
+            let part = items.split_off(..batch.get_transfer_count().min(items.len()));
+            (batch, part.unwrap_or_default())
+        })
+    }
+
     /// Iterates over SHA-256 of each body of [`Self::iter_transfers`].
     pub fn iter_body_hashes(&self) -> impl Iterator<Item = &Hash> {
         self.get_batches().iter().flat_map(Batch::get_body_hashes)

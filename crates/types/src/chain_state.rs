@@ -13,6 +13,7 @@ use crate::governance::{
 };
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
+use crate::parallel::Workers;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
 use crate::settlement::{SettlementState, StoredSettlement};
 use crate::{
@@ -455,12 +456,14 @@ impl ChainState {
         }
     }
 
-    /// Returns the effects of the valid `block` of the next slot, and changes nothing. `decide` gets
-    /// the slot's rules and the fingerprints of its transfers.
-    pub fn apply_block<E>(
+    /// Returns the effects of the valid `block` of the next slot, and changes nothing. `prepare` gets
+    /// the slot's rules, and runs while the transfers are hashed. `decide` gets its result and the
+    /// fingerprints of each batch.
+    pub fn apply_block<P, E>(
         &self,
         block: &Block,
-        decide: impl FnOnce(IdRules, &[Fingerprints]) -> Result<Decisions, E>,
+        prepare: impl FnOnce(IdRules) -> Result<P, E>,
+        decide: impl FnOnce(P, &[Vec<Fingerprints>]) -> Decisions,
     ) -> Result<ExecutedBlock, E> {
         let mut governance = self.governance.clone();
         let operations = governance.execute_block(&self.get_link(), block);
@@ -469,10 +472,16 @@ impl ChainState {
             IdRules::Version1 => IdRules::from_configuration(governance.get_latest()),
             rules => rules,
         };
-        let fingerprints = rules.list_fingerprints(block);
-        let decisions = decide(rules, &fingerprints)?;
-        let insertions = rules.list_insertions(block, &fingerprints, &decisions.outcomes);
-        Ok(self.append_outcomes(block, (governance, operations), decisions, insertions))
+        let workers = Workers::for_bytes(block.get_byte_size());
+        let (prepared, fingerprints) =
+            workers.join_tasks(|| prepare(rules), || rules.list_fingerprints(block));
+        let decisions = decide(prepared?, &fingerprints);
+        Ok(self.append_outcomes(
+            block,
+            (governance, operations),
+            decisions,
+            (rules, &fingerprints),
+        ))
     }
 
     /// Applies the stored outcomes of `finalized`, and requires its chain hash.
@@ -490,7 +499,7 @@ impl ChainState {
                 .copied()
                 .collect(),
         };
-        let executed = self.apply_block(block, |_, _| Ok::<_, Error>(decisions))?;
+        let executed = self.apply_block(block, |_| Ok::<_, Error>(()), |(), _| decisions)?;
         let computed = executed.state.get_link();
         ensure!(
             computed == *link,
@@ -532,9 +541,8 @@ impl ChainState {
             outcomes,
             extensions,
         }: Decisions,
-        mut index_updates: Vec<IndexUpdate>,
+        (rules, fingerprints): (IdRules, &[Vec<Fingerprints>]),
     ) -> ExecutedBlock {
-        index_updates.extend(&extensions);
         let (parameters, parent) = (self.get_configuration().get_parameters(), self.get_link());
         let latest = governance.get_latest().clone();
         let mut state = Self {
@@ -551,27 +559,43 @@ impl ChainState {
         if state.links.len() as u64 == parameters.window {
             state.links.remove(0);
         }
-        let permanent_record = state.identity.as_mut().and_then(|identity| {
-            (operations.iter()).for_each(|operation| identity.execute_operation(operation));
-            identity.append_block(block, &outcomes, &extensions, &index_updates)
-        });
-        let accounts = state.settle_block(
-            (block, &outcomes),
-            &operations,
-            self.get_next_start_ms()..=self.get_start_ms(2),
+        let has_summary = latest.get_rules().has_execution_summary();
+        let has_salt = self.get_configuration().get_rules().has_salts();
+        let salt = has_salt.then(|| block.compute_salt());
+        let (workers, mut identity) = (
+            Workers::for_bytes(block.get_byte_size()),
+            state.identity.take(),
         );
-        let has_permanent_log = state.identity.is_some();
-        let execution = latest.get_rules().has_execution_summary().then(|| {
-            state.statements.add_members(latest.get_members());
-            let has_salt = self.get_configuration().get_rules().has_salts();
-            let salt = has_salt.then(|| block.compute_salt());
-            state
-                .statements
-                .append_block(block, &outcomes, salt, accounts);
+        let has_permanent_log = identity.is_some();
+        let update_index = || {
+            let mut updates = rules.list_insertions(block, fingerprints, &outcomes);
+            updates.extend(&extensions);
+            let update_identity = || {
+                let identity = identity.as_mut()?;
+                (operations.iter()).for_each(|operation| identity.execute_operation(operation));
+                identity.append_block(block, &outcomes, &extensions, &updates)
+            };
+            let hash_updates =
+                || has_summary.then(|| IndexUpdate::compute_list_hash(&updates, salt));
+            let (hash, record) = workers.join_tasks(hash_updates, update_identity);
+            (updates, hash, record)
+        };
+        let update_statements = || {
+            let starts_ms = self.get_next_start_ms()..=self.get_start_ms(2);
+            let accounts = state.settle_block((block, &outcomes), &operations, starts_ms);
+            if has_summary {
+                state.statements.add_members(latest.get_members());
+                (state.statements).append_block(block, &outcomes, salt, accounts);
+            }
+        };
+        let ((index_updates, index_hash, permanent_record), ()) =
+            workers.join_tasks(update_index, update_statements);
+        state.identity = identity;
+        let execution = index_hash.map(|index_hash| {
             let summary = ExecutionSummary {
                 outcomes_root: OutcomeTree::new(block, &outcomes).compute_root(),
                 statements_root: state.statements.compute_root(),
-                index_hash: IndexUpdate::compute_list_hash(&index_updates, salt),
+                index_hash,
                 index_retain_until_ms: (index_updates
                     .iter()
                     .map(|update| update.entry.retain_until_ms))

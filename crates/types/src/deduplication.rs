@@ -6,10 +6,14 @@ use std::hash::BuildHasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::mutation::WindowMutation;
+use crate::parallel::Workers;
+use crate::transfer::clear_expiry;
 use crate::{
-    Block, Configuration, Hash, Header, IdKind, Outcome, Slot, TransferKey, TransferRef, codec,
+    Batch, Block, Configuration, Hash, Header, IdKind, Outcome, Slot, TransferKey, TransferRef,
+    codec,
 };
 
 /// The two truncated hashes by which an [`IndexEntry`] recognizes a body.
@@ -38,6 +42,7 @@ impl Fingerprints {
     }
 }
 
+#[inline]
 fn truncate_hash(hash: &Hash) -> [u8; 16] {
     std::array::from_fn(|index| hash.0[index])
 }
@@ -94,6 +99,7 @@ impl IndexEntry {
 
     /// Returns the initial `retain_until_ms` of `key` in a block stamped `timestamp_ms`. It covers
     /// every deadline that the block accepts, and that of a UUIDv7 which is up to a window ahead.
+    #[inline]
     pub fn compute_retention_ms(
         key: &TransferKey,
         timestamp_ms: u64,
@@ -146,9 +152,24 @@ impl IndexUpdate {
     /// Returns the `index_hash` of a slot with these `updates`. `salt` is [`Block::compute_salt`] from
     /// protocol version 3 on.
     pub fn compute_list_hash(updates: &[Self], salt: Option<Hash>) -> Hash {
-        let mut bytes = Vec::with_capacity(size_of::<u32>() + updates.len() * Self::BYTE_SIZE);
-        codec::write_list(updates, &mut bytes).expect("sequence lengths fit in u32");
-        Hash::compute(&[&bytes, salt.as_ref().map_or(&[], |salt| &salt.0)])
+        /// This many updates are encoded at a time, within the CPU's cache.
+        const GROUP_SIZE: usize = 256;
+        let mut hasher = Sha256::new_with_prefix((updates.len() as u32).to_be_bytes());
+        let mut bytes = Vec::with_capacity(updates.len().min(GROUP_SIZE) * Self::BYTE_SIZE);
+        for group in updates.chunks(GROUP_SIZE) {
+            bytes.clear();
+            (group.iter()).for_each(|update| bytes.extend_from_slice(&update.encode()));
+            hasher.update(&bytes);
+        }
+        salt.iter().for_each(|salt| hasher.update(salt.0));
+        Hash(hasher.finalize().into())
+    }
+
+    #[inline]
+    fn encode(&self) -> [u8; Self::BYTE_SIZE] {
+        let mut bytes = [0; _];
+        borsh::to_writer(&mut bytes[..], self).expect("an update has BYTE_SIZE bytes");
+        bytes
     }
 }
 
@@ -264,50 +285,54 @@ impl IdRules {
     pub(crate) fn list_insertions(
         self,
         block: &Block,
-        fingerprints: &[Fingerprints],
+        fingerprints: &[Vec<Fingerprints>],
         outcomes: &[Outcome],
     ) -> Vec<IndexUpdate> {
-        let mut insertions = Vec::with_capacity(outcomes.len());
-        for ((transfer, fingerprints), outcome) in
-            block.iter_transfers().zip(fingerprints).zip(outcomes)
+        let (mut insertions, header) = (Vec::with_capacity(outcomes.len()), block.get_header());
+        for ((batch, outcomes), fingerprints) in block.iter_batch_items(outcomes).zip(fingerprints)
         {
-            if outcome.uses_id() {
-                let key = transfer.get_key();
-                let entry = self.build_entry(&key, block.get_header(), fingerprints, *outcome);
-                insertions.push(IndexUpdate { key, entry });
+            for ((transfer, fingerprints), outcome) in batch.iter().zip(fingerprints).zip(outcomes)
+            {
+                if outcome.uses_id() {
+                    let key = transfer.get_key();
+                    let entry = self.build_entry(&key, header, fingerprints, *outcome);
+                    insertions.push(IndexUpdate { key, entry });
+                }
             }
         }
         insertions
     }
 
-    /// Returns the fingerprints of every transfer. In protocol version 1, both are the exact one.
-    pub(crate) fn list_fingerprints(self, block: &Block) -> Vec<Fingerprints> {
-        /// The undated copies of this many bodies are hashed together, within the CPU's cache.
-        const GROUP_SIZE: usize = 128;
-        let mut fingerprints = Vec::with_capacity(block.get_transfer_count());
-        let exact_hashes = block.iter_body_hashes().map(truncate_hash);
-        fingerprints.extend(exact_hashes.map(|exact| Fingerprints {
-            exact,
-            undated: exact,
-        }));
-        let mut dated = (block.iter_transfers().enumerate())
-            .filter(|(_, transfer)| self != Self::Version1 && transfer.get_expires_at_ms() != 0)
-            .peekable();
-        let (mut buffer, mut group) = (Vec::new(), Vec::with_capacity(GROUP_SIZE));
-        while dated.peek().is_some() {
-            buffer.clear();
-            for (index, transfer) in dated.by_ref().take(GROUP_SIZE) {
-                let start = buffer.len();
-                for part in transfer.get_undated_body() {
-                    buffer.extend_from_slice(part);
-                }
-                group.push((index, start..buffer.len()));
+    /// Returns the fingerprints of each batch's transfers. In protocol version 1, both are the exact one.
+    pub(crate) fn list_fingerprints(self, block: &Block) -> Vec<Vec<Fingerprints>> {
+        let list_batch = |batch: &Batch| {
+            let exact_hashes = batch.get_body_hashes().iter().map(truncate_hash);
+            let mut fingerprints = Vec::from_iter(exact_hashes.map(|exact| Fingerprints {
+                exact,
+                undated: exact,
+            }));
+            if self != Self::Version1 {
+                hash_undated_bodies(batch, &mut fingerprints);
             }
-            let bodies = Vec::from_iter(group.iter().map(|(_, range)| &buffer[range.clone()]));
-            for ((index, _), hash) in group.drain(..).zip(Hash::compute_many(&bodies)) {
-                fingerprints[index].undated = truncate_hash(&hash);
-            }
+            fingerprints
+        };
+        Workers::for_bytes(block.get_byte_size()).map_items(block.get_batches(), list_batch)
+    }
+}
+
+/// Sets [`Fingerprints::undated`] for the transfers of `batch` that have an expiry.
+fn hash_undated_bodies(batch: &Batch, fingerprints: &mut [Fingerprints]) {
+    let mut bytes = batch.as_bytes().to_vec();
+    let mut dated = Vec::with_capacity(fingerprints.len());
+    for (index, transfer) in batch.iter().enumerate() {
+        if transfer.get_expires_at_ms() != 0 {
+            let range = batch.locate_body(transfer);
+            clear_expiry(&mut bytes[range.clone()]);
+            dated.push((index, range));
         }
-        fingerprints
+    }
+    let bodies = Vec::from_iter(dated.iter().map(|(_, range)| &bytes[range.clone()]));
+    for ((index, _), hash) in dated.iter().zip(Hash::compute_many(&bodies)) {
+        fingerprints[*index].undated = truncate_hash(&hash);
     }
 }

@@ -211,8 +211,10 @@ impl IdentityState {
         extensions: &[IndexUpdate],
         index_updates: &[IndexUpdate],
     ) -> Option<PermanentRecord> {
-        for (transfer, outcome) in block.iter_transfers().zip(outcomes) {
-            self.record_outcome(transfer, *outcome);
+        for (batch, outcomes) in block.iter_batch_items(outcomes) {
+            for (transfer, outcome) in batch.iter().zip(outcomes) {
+                self.record_outcome(transfer, *outcome);
+            }
         }
         extensions
             .iter()

@@ -1,11 +1,13 @@
 //! Each member's running hash over the applied transfers that it sent or received.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{MerkleTree, TreeKind};
+use crate::parallel::Workers;
 use crate::search::find_sorted_index;
 use crate::{
     Block, EncodedBody, FinalizedBlock, Hash, MemberId, MemberInfo, Outcome, Sibling, Slot, codec,
@@ -237,6 +239,7 @@ impl StatementTree {
         MerkleTree::new(TreeKind::Statements, roots).build_path(index)
     }
 
+    #[inline]
     fn find_index(&self, member: MemberId) -> Option<usize> {
         find_sorted_index(&self.heads, member.0, |head| head.0.0)
     }
@@ -254,6 +257,56 @@ impl StatementTree {
         entries.sort_by_key(|(member, _)| *member);
         entries.dedup();
         entries
+    }
+
+    /// Returns the body hashes of [`Self::list_entries`] by a counting sort, and the index of each
+    /// head that has any, with their range.
+    fn group_body_hashes<'a>(
+        &self,
+        block: &'a Block,
+        outcomes: &'a [Outcome],
+    ) -> (Vec<&'a Hash>, Vec<(usize, Range<usize>)>) {
+        // This further group takes the second entry of a transfer from a member to itself.
+        // S2: a certified block names only members of its configuration.
+        let unlisted = self.heads.len();
+        let find_group = |member| self.find_index(member).unwrap_or(unlisted);
+        let (mut offsets, mut applied) =
+            (vec![0; unlisted + 1], Vec::with_capacity(outcomes.len()));
+        for (batch, outcomes) in block.iter_batch_items(outcomes) {
+            for ((transfer, hash), outcome) in
+                batch.iter().zip(batch.get_body_hashes()).zip(outcomes)
+            {
+                if *outcome == Outcome::Applied {
+                    let debtor = find_group(transfer.get_debtor_member());
+                    let creditor = find_group(transfer.get_creditor_member());
+                    let groups = [
+                        debtor,
+                        if creditor == debtor {
+                            unlisted
+                        } else {
+                            creditor
+                        },
+                    ];
+                    groups.iter().for_each(|group| offsets[*group] += 1);
+                    applied.push((hash, groups.map(|group| group as u32)));
+                }
+            }
+        }
+        let (mut ranges, mut end) = (Vec::new(), 0);
+        for (index, offset) in offsets.iter_mut().enumerate() {
+            let count = std::mem::replace(offset, end);
+            ranges.extend((count > 0 && index != unlisted).then_some((index, end..end + count)));
+            end += count;
+        }
+        let mut hashes = vec![&StatementHead::EMPTY.hash; end];
+        for (hash, groups) in applied {
+            for group in groups {
+                let offset = &mut offsets[group as usize];
+                hashes[*offset] = hash;
+                *offset += 1;
+            }
+        }
+        (hashes, ranges)
     }
 
     /// Adds an empty head for each new one of `members`. No member is ever removed.
@@ -277,23 +330,16 @@ impl StatementTree {
         accounts: Option<(Arc<Vec<Hash>>, Vec<usize>)>,
     ) {
         let header = block.get_header();
-        let body_hashes = Vec::from_iter(block.iter_body_hashes());
-        let mut changed_indexes = Vec::new();
-        for entries in Self::list_entries(block, outcomes).chunk_by(|left, right| left.0 == right.0)
-        {
-            // S2: a certified block names only members of its configuration.
-            let Some(index) = self.find_index(entries[0].0) else {
-                continue;
-            };
-            let hashes = entries.iter().map(|entry| *body_hashes[entry.1 as usize]);
-            let leaf = &mut self.heads[index];
-            leaf.1 = (leaf.1).append_step(&StatementStep::new(
-                header.slot,
-                header.timestamp_ms,
-                hashes,
-            ));
-            changed_indexes.push(index);
-        }
+        let (body_hashes, ranges) = self.group_body_hashes(block, outcomes);
+        let build_head = |(index, range): &(usize, Range<usize>)| {
+            let hashes = body_hashes[range.clone()].iter().map(|hash| **hash);
+            let step = StatementStep::new(header.slot, header.timestamp_ms, hashes);
+            self.heads[*index].1.append_step(&step)
+        };
+        let heads: Vec<_> =
+            Workers::for_bytes(block.get_byte_size()).map_items(&ranges, build_head);
+        let mut changed_indexes = Vec::from_iter(ranges.iter().map(|(index, _)| *index));
+        (changed_indexes.iter().zip(heads)).for_each(|(index, head)| self.heads[*index].1 = head);
         if let Some((account_hashes, indexes)) = accounts {
             self.account_hashes = account_hashes;
             if changed_indexes != indexes {
@@ -337,9 +383,8 @@ impl BodyLocation {
         let mut bodies = Vec::with_capacity(finalized.outcomes.len());
         for (batch_index, batch) in (0..).zip(finalized.block.get_batches()) {
             bodies.extend(batch.iter().map(|transfer| {
-                let body = transfer.get_body();
-                let offset = body.as_ptr().addr() - batch.as_bytes().as_ptr().addr();
-                (batch_index, offset as u32, body.len() as u32)
+                let range = batch.locate_body(transfer);
+                (batch_index, range.start as u32, range.len() as u32)
             }));
         }
         let locate_entry = |(member, index): (MemberId, u32)| {

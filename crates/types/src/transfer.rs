@@ -207,6 +207,12 @@ impl TransferBody {
     }
 }
 
+/// Sets `expires_at_ms` of the encoded `body` to 0.
+#[inline]
+pub(crate) fn clear_expiry(body: &mut [u8]) {
+    body[EXPIRY_OFFSET..TEXT_OFFSET].fill(0);
+}
+
 pub(crate) fn build_transfer_message(network_id: &Hash, body: &[u8]) -> Vec<u8> {
     build_signed_message(TRANSFER_DOMAIN, &[&network_id.0, body])
 }

@@ -139,6 +139,9 @@ impl Memtable {
             future_ids,
             post_dated_ids,
         } = &mut self.buffer;
+        let count = slot_buffer.entries.len();
+        entries.reserve(count);
+        (self.entry_indexes).reserve(count, |index| entries[*index as usize].get_position());
         for entry in &slot_buffer.entries {
             let get_position = |index: &u32| entries[*index as usize].get_position();
             (self.entry_indexes).insert_unique(

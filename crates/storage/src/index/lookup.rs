@@ -17,6 +17,8 @@ use crate::{Result, StorageError};
 
 /// An execution that needs a read waits for the prefetch of at most this many keys.
 const PREFETCH_GROUP_KEY_COUNT: usize = 1024;
+/// An execution searches this many keys at a time, so that their hashes stay in the CPU's cache.
+const SEARCH_GROUP_KEY_COUNT: usize = 2048;
 /// The filter blocks of this many keys are loaded together.
 const FILTER_GROUP_KEY_COUNT: usize = 32;
 
@@ -159,7 +161,7 @@ impl DiskIndex {
             }
         }
         unresolved.retain(|&(index, _)| entries[index].is_none());
-        for results in &state.cache.generations {
+        for results in (state.cache.generations.iter()).filter(|results| !results.is_empty()) {
             unresolved.retain(|(index, hash)| {
                 let result = results.get(hash);
                 if let Some(Some(entry)) = result {
@@ -208,14 +210,20 @@ impl TransferIndex for DiskIndex {
     type Error = StorageError;
 
     fn find_entries(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
-        let mut lookup = self.search_memory(keys)?;
-        let mut entries = decode_entries(&lookup.entries);
-        let probes = lookup.manifest.plan_probes(keys, &mut lookup.unresolved);
-        if probes.is_empty() {
+        let (mut entries, mut indexes) = (Vec::with_capacity(keys.len()), Vec::new());
+        for group in keys.chunks(SEARCH_GROUP_KEY_COUNT) {
+            let mut lookup = self.search_memory(group)?;
+            let probes = lookup.manifest.plan_probes(group, &mut lookup.unresolved);
+            indexes.extend(probes.iter().map(|probe| entries.len() + probe.key_index));
+            entries.extend((lookup.entries.iter()).map(|entry| entry.map(Entry::to_index_entry)));
+        }
+        if keys.is_empty() {
+            drop(self.lock_complete_state()?);
+        }
+        if indexes.is_empty() {
             return Ok(entries);
         }
         // Only the keys that need a read are searched again, since a prefetch may be reading them.
-        let mut indexes = Vec::from_iter(probes.iter().map(|probe| probe.key_index));
         indexes.dedup();
         let unread_keys = Vec::from_iter(indexes.iter().map(|index| keys[*index]));
         let _guard = self.read_lock.lock();
