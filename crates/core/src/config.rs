@@ -134,6 +134,9 @@ pub struct Config {
     /// The host's uptime at the start, if it is known (S8).
     #[serde(skip)]
     pub start_uptime_ms: Option<u64>,
+    /// The cores that the process may use, which limit its verification jobs.
+    #[serde(skip)]
+    pub core_count: usize,
     /// A stalled slot asks for state again (R5). The simulator also runs without this, so that it
     /// detects a drop which the other rules of R5 miss.
     #[serde(skip)]
@@ -158,6 +161,7 @@ impl Default for Config {
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,
             start_uptime_ms: None,
+            core_count: 2,
             requests_stalled_state: true,
             #[cfg(feature = "mutations")]
             mutation: None,
@@ -168,6 +172,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Returns the limit on running verification jobs. It leaves one of many cores to the other threads.
+    pub fn get_max_verification_jobs(&self) -> usize {
+        self.core_count.saturating_sub(1).clamp(2, 32)
+    }
+
     pub(crate) fn signs_legacy_versions(&self) -> bool {
         #[cfg(feature = "mutations")]
         return self.emulates_release_0_4_0;

@@ -188,7 +188,7 @@ impl ConsensusLoop {
 
     /// Returns the message to send, if `action` has one.
     fn perform_action(&mut self, action: Action) -> Option<Outgoing> {
-        let sinks = &self.sinks;
+        let sinks = &mut self.sinks;
         match action {
             Action::Send {
                 recipients,

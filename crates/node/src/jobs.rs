@@ -1,10 +1,10 @@
 //! Workers for the core's cryptographic jobs.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 
-use delmora_core::{Input, Job};
-
+use delmora_core::{Config, Input, Job};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Error;
@@ -13,12 +13,12 @@ use crate::prefetcher::Prefetcher;
 use crate::state::SharedState;
 use crate::threads::{Threads, lower_thread_priority};
 
-const NORMAL_WORKER_COUNT: usize = 2;
-
 /// The core bounds both queues: batches by its pool, and coins by its window.
 #[derive(Default)]
 struct Pending {
     jobs: VecDeque<Job>,
+    /// The jobs that are queued or being computed.
+    unfinished_count: usize,
     is_closed: bool,
 }
 
@@ -39,47 +39,87 @@ impl JobQueue {
     }
 }
 
-/// Urgent jobs have a worker of their own, at full priority. Dropping the pool stops the workers.
+/// Urgent jobs have a worker of their own, at full priority. The others get a further worker whenever
+/// all are busy, up to the limit of the core's [`Config`]. Dropping the pool stops the workers.
 pub(crate) struct JobPool {
     urgent: Arc<JobQueue>,
     normal: Arc<JobQueue>,
+    normal_worker_count: usize,
+    max_normal_worker_count: usize,
+    workers: Threads,
+    prefetcher: Prefetcher,
+    inbox: Inbox,
+    state: Arc<SharedState>,
 }
 
 impl JobPool {
-    pub fn start(threads: &mut Threads, inbox: &Inbox, state: &SharedState) -> Result<Self, Error> {
-        let prefetcher = Prefetcher::start(threads, state.reader.clone())?;
-        let pool = Self {
+    pub fn start(
+        threads: &mut Threads,
+        config: &Config,
+        inbox: &Inbox,
+        state: &Arc<SharedState>,
+    ) -> Result<Self, Error> {
+        let mut pool = Self {
             urgent: Arc::default(),
             normal: Arc::default(),
+            normal_worker_count: 1,
+            max_normal_worker_count: config.get_max_verification_jobs(),
+            workers: Threads::default(),
+            prefetcher: Prefetcher::start(threads, state.reader.clone())?,
+            inbox: inbox.clone(),
+            state: Arc::clone(state),
         };
-        let normal_workers = [(&pool.normal, false); NORMAL_WORKER_COUNT];
-        for (queue, is_urgent) in normal_workers.into_iter().chain([(&pool.urgent, true)]) {
-            let (queue, inbox, prefetcher) = (Arc::clone(queue), inbox.clone(), prefetcher.clone());
-            let timer = state.watchdog.register_thread("jobs");
-            threads.spawn_thread("jobs", move || {
-                // On a saturated machine, messages overtake normal jobs, and the waiting batches
-                // form larger jobs.
-                if !is_urgent {
-                    lower_thread_priority();
-                }
-                while let Some(job) = queue.take_job() {
-                    let _task = timer.begin_task();
-                    prefetcher.prefetch_keys(job.iter_batches());
-                    inbox.send_input(Input::JobDone(job.compute_result()));
-                }
-            })?;
-        }
+        pool.start_worker(true)?;
+        pool.start_worker(false)?;
         Ok(pool)
     }
 
-    pub fn submit_job(&self, job: Job) {
-        let queue = if job.is_urgent() {
+    fn get_queue(&self, is_urgent: bool) -> &Arc<JobQueue> {
+        if is_urgent {
             &self.urgent
         } else {
             &self.normal
-        };
-        queue.pending.lock().jobs.push_back(job);
+        }
+    }
+
+    fn start_worker(&mut self, is_urgent: bool) -> Result<(), Error> {
+        let (inbox, prefetcher) = (self.inbox.clone(), self.prefetcher.clone());
+        let (queue, state) = (
+            Arc::clone(self.get_queue(is_urgent)),
+            Arc::clone(&self.state),
+        );
+        self.workers.spawn_thread("jobs", move || {
+            let timer = state.watchdog.register_thread("jobs");
+            // On a saturated machine, messages overtake normal jobs, and the waiting batches
+            // form larger jobs.
+            if !is_urgent {
+                lower_thread_priority();
+            }
+            while let Some(job) = queue.take_job() {
+                let _task = timer.begin_task();
+                prefetcher.prefetch_keys(job.iter_batches());
+                let result = job.compute_result();
+                // Before the result, which can cause the next job.
+                queue.pending.lock().unfinished_count -= 1;
+                inbox.send_input(Input::JobDone(result));
+            }
+        })
+    }
+
+    pub fn submit_job(&mut self, job: Job) {
+        let is_urgent = job.is_urgent();
+        let queue = self.get_queue(is_urgent);
+        let mut pending = queue.pending.lock();
+        pending.jobs.push_back(job);
+        pending.unfinished_count += 1;
+        let needed_count = pending.unfinished_count.min(self.max_normal_worker_count);
+        drop(pending);
         queue.changed.notify_one();
+        // If no thread can start, the job waits for a running worker.
+        if !is_urgent && needed_count > self.normal_worker_count && self.start_worker(false).is_ok()
+        {
+            self.normal_worker_count += 1;
+        }
     }
 }
 
@@ -89,5 +129,6 @@ impl Drop for JobPool {
             queue.pending.lock().is_closed = true;
             queue.changed.notify_all();
         }
+        mem::take(&mut self.workers).join_threads();
     }
 }

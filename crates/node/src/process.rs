@@ -25,6 +25,8 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     let termination = watch_termination_signals()?;
     let runtime = build_runtime()?;
     let mut config = config.clone();
+    config.consensus.core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    delmora_types::parallel::enable_threads(config.consensus.core_count);
     if std::env::var_os("DELMORA_SKIP_BOOT_WAIT").is_none() {
         config.consensus.start_uptime_ms = Some(Clock::new().get_now().monotonic_ms);
     }

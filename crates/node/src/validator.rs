@@ -149,7 +149,7 @@ impl Validator {
                 state.metrics.wal_bytes.clone(),
                 inbox.clone(),
             )?,
-            jobs: JobPool::start(&mut threads, &inbox, &state)?,
+            jobs: JobPool::start(&mut threads, &setup.config, &inbox, &state)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             attesters: start_attesters(&mut threads, &state.reader, &inbox)?,
             repair: start_repair(&mut threads, Arc::clone(&state), inbox.clone())?,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use delmora_core::message::{Proposal, RejoinAnswer, Statement, Status, Timeout};
 use delmora_core::{
-    Action, Config, Ingress, Input, Message, Now, Record, Rejection, Replica, Restorer, Setup,
+    Action, Config, Ingress, Input, Job, Message, Now, Record, Rejection, Replica, Restorer, Setup,
     StopReason, SyncId, VoteRouting,
 };
 use delmora_execution::MemoryLedger;
@@ -26,6 +26,8 @@ pub struct Harness {
     pub durable_records: Vec<Record>,
     /// An fsync waits for [`Self::complete_sync`].
     pub is_disk_stalled: bool,
+    /// If present, it collects the jobs, and none ends.
+    pub stalled_jobs: Option<Vec<Job>>,
     pub stop_reasons: Vec<StopReason>,
     /// The assertions whose check the replica has started.
     pub checked_assertions: Vec<Assertion>,
@@ -41,6 +43,15 @@ pub struct Harness {
 impl Harness {
     /// Starts validator `index` at `now_ms`, and ends its rejoin.
     pub fn start_at(index: ValidatorIndex, now_ms: u64, durable_records: Vec<Record>) -> Self {
+        Self::start_with_cores(index, now_ms, durable_records, Config::default().core_count)
+    }
+
+    pub fn start_with_cores(
+        index: ValidatorIndex,
+        now_ms: u64,
+        durable_records: Vec<Record>,
+        core_count: usize,
+    ) -> Self {
         let (nonce, ledger) = ([1; 32], MemoryLedger::new(&NETWORK.genesis));
         let setup = Setup {
             verifier: Arc::new(create_verifier()),
@@ -52,6 +63,7 @@ impl Harness {
             signer: Arc::new(get_keys(index).clone()),
             config: Config {
                 vote_routing: VoteRouting::AllToAll,
+                core_count,
                 ..Config::default()
             },
             nonce,
@@ -78,6 +90,7 @@ impl Harness {
             ledger,
             durable_records,
             is_disk_stalled: false,
+            stalled_jobs: None,
             stop_reasons: Vec::new(),
             checked_assertions: Vec::new(),
             ingress,
@@ -237,7 +250,10 @@ impl Harness {
                     } if message.get_slot_and_view().is_some() => {
                         self.sent.push((recipients, message))
                     }
-                    Action::RunJob(job) => inputs.push_back(Input::JobDone(job.compute_result())),
+                    Action::RunJob(job) => match &mut self.stalled_jobs {
+                        Some(jobs) => jobs.push(job),
+                        None => inputs.push_back(Input::JobDone(job.compute_result())),
+                    },
                     Action::Finalize { block, .. } => inputs.push_back(Input::Executed(
                         self.ledger.append_block(block).into(),
                         self.ledger.state.clone().into(),

@@ -8,4 +8,5 @@ mod harness;
 mod ingress;
 mod leader_views;
 mod peers;
+mod verification;
 mod window;

@@ -2,5 +2,6 @@
 
 mod caps;
 mod chain;
+mod large_block;
 mod model;
 mod rules;

@@ -1,6 +1,7 @@
 //! The CPU time of each stage that a replica runs for a transfer, apart from the network and the core.
 
 use std::collections::BTreeMap;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -128,7 +129,16 @@ pub fn run_benchmark(arguments: &Arguments) {
     let (verifier, mut stager) = (GenesisVerifier::new(genesis), ledger.create_stager());
     let (reader, mut times) = (ledger.get_reader(), StageTimes::default());
     for slot in (1..=arguments.slots).map(Slot) {
-        let encodings = generate_batches(arguments, &network, slot.0);
+        // On a thread of its own, so that a profile can exclude it.
+        let encodings = thread::scope(|scope| {
+            let generator = thread::Builder::new().name("generator".into());
+            let generate = || generate_batches(arguments, &network, slot.0);
+            generator
+                .spawn_scoped(scope, generate)
+                .unwrap()
+                .join()
+                .unwrap()
+        });
         let batches = times.measure_stage("1 decoding", || {
             Vec::from_iter(
                 (encodings.iter()).map(|bytes| Batch::decode(bytes.to_vec().into()).unwrap()),
