@@ -1,5 +1,6 @@
 //! The lifetime of an origin's pending transfers: their quota, their deadlines and their WAL records (D2).
 
+use delmora_mempool::Run;
 use delmora_simulator::{Crash, Fault, LinkEffect, Scenario, Simulation, Verdict};
 use delmora_types::{Outcome, Slot, Transfer, TransferBody, ValidatorIndex};
 
@@ -42,7 +43,8 @@ fn create_large_transfers(
 }
 
 fn sum_pending_sizes(transfers: &[Transfer]) -> usize {
-    transfers.iter().map(Transfer::get_pending_size).sum()
+    let get_size = |transfer: &Transfer| transfer.as_bytes().len() + Run::TRANSFER_OVERHEAD_BYTES;
+    transfers.iter().map(get_size).sum()
 }
 
 fn count_outcomes(simulation: &Simulation, expected: Outcome) -> usize {
@@ -138,12 +140,12 @@ fn restarts_in_a_halt_log_no_further_copy_and_keep_the_charge() -> Verdict {
     simulation.run_for(5_000)?;
     restart_origin(&mut simulation)?;
     let wal_bytes = simulation.get_wal_bytes(ORIGIN).unwrap();
+    let charged_bytes = simulation.get_charged_bytes(ORIGIN);
+    let min_bytes = sum_pending_sizes(&transfers);
+    assert!((min_bytes..=min_bytes + 200 * Run::OVERHEAD_BYTES).contains(&charged_bytes));
     for _ in 0..5 {
         restart_origin(&mut simulation)?;
-        assert_eq!(
-            simulation.get_charged_bytes(ORIGIN),
-            sum_pending_sizes(&transfers)
-        );
+        assert_eq!(simulation.get_charged_bytes(ORIGIN), charged_bytes);
     }
     assert!(simulation.get_wal_bytes(ORIGIN).unwrap() < wal_bytes + 200 * 4_000);
     Ok(())

@@ -1,0 +1,68 @@
+//! Which bodies the index of copies tracks.
+
+use delmora_mempool::CopyIndex;
+use delmora_types::{Batch, Outcome, ValidatorIndex};
+
+use crate::support::{build_body, sign_alone};
+
+fn build_batch(bodies: &[(u32, u8)]) -> Batch {
+    let bodies = bodies.iter().map(|(member, id)| build_body(*member, *id));
+    Batch::from_transfers(&sign_alone(bodies)).unwrap()
+}
+
+fn get_origin(index: u16) -> Option<ValidatorIndex> {
+    Some(ValidatorIndex(index))
+}
+
+#[test]
+fn only_a_member_with_two_origins_is_indexed_and_only_while_it_has_them() {
+    let mut copies = CopyIndex::default();
+    let batch = build_batch(&[(0, 0), (1, 0), (0, 1)]);
+    let first = copies.insert_batch(&batch, get_origin(0));
+    copies.insert_batch(&build_batch(&[(2, 0)]), get_origin(1));
+    copies.record_outcomes(Some(first), &batch, &[Outcome::Applied; 3]);
+    assert_eq!(copies.get_body_count(), 0);
+
+    let second = copies.insert_batch(&build_batch(&[(0, 1), (0, 2)]), get_origin(1));
+    assert_eq!(copies.get_body_count(), 3);
+    assert_eq!(
+        copies.get_repeats(Some(first)),
+        copies.get_repeats(Some(second))
+    );
+    assert_eq!(copies.count_decided(Some(second)), 1);
+
+    copies.remove_batch(second);
+    copies.insert_batch(&build_batch(&[(0, 3)]), get_origin(0));
+    copies.remove_batch(first);
+    assert_eq!(copies.get_body_count(), 0);
+}
+
+#[test]
+fn a_duplicate_in_a_block_exposes_the_repeats_of_one_origin() {
+    let mut copies = CopyIndex::default();
+    let batches = [1, 2, 3].map(|id| build_batch(&[(0, 0), (0, id)]));
+    let holders = (batches.each_ref()).map(|batch| Some(copies.insert_batch(batch, get_origin(0))));
+    copies.record_outcomes(holders[0], &batches[0], &[Outcome::Applied; 2]);
+    copies.record_outcomes(
+        holders[1],
+        &batches[1],
+        &[Outcome::Duplicate, Outcome::Applied],
+    );
+    assert_eq!(copies.count_decided(holders[2]), 1);
+    assert_eq!(
+        copies.get_outcome(&copies.get_repeats(holders[2])[0]),
+        Some(Outcome::Applied)
+    );
+}
+
+#[test]
+fn a_synced_block_decides_the_copies_in_the_pool() {
+    let mut copies = CopyIndex::default();
+    let holder = copies.insert_batch(&build_batch(&[(0, 0), (0, 1)]), get_origin(0));
+    copies.record_outcomes(
+        None,
+        &build_batch(&[(1, 0), (0, 1)]),
+        &[Outcome::Applied; 2],
+    );
+    assert_eq!(copies.count_decided(Some(holder)), 1);
+}
