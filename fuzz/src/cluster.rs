@@ -216,7 +216,7 @@ impl Cluster {
                 self.submission_count += 1;
                 let input = Input::Submit {
                     id: self.submission_count,
-                    transfers: vec![transfer],
+                    runs: delmora_mempool::Run::from_transfers(&[transfer]),
                     configuration: Configuration::clone(&NETWORK.genesis),
                 };
                 self.inputs.push_back((0, input));

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use delmora_mempool::Run;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, PermanentRecord,
-    SignatureSet, Slot, Transfer, ValidatorIndex,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, PermanentRecord, SignatureSet,
+    Slot, ValidatorIndex,
 };
 
 use crate::message::SyncRequest;
@@ -47,11 +48,11 @@ pub enum Input {
     DiskFailureReported(bool),
     /// An operator's order to sign despite lost state or a floor, if the chain is halted after this slot (R6.4).
     OverrideSigningFloor(Slot),
-    /// Transfers whose signatures the driver verified. The driver charges each its
-    /// [`Transfer::get_pending_size`], until [`Action::ReleaseQuota`], and bounds the total.
+    /// Runs whose signatures the driver verified. Its quota counts each until the last clone is dropped,
+    /// and bounds the total.
     Submit {
         id: u64,
-        transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         /// The configuration under which they were verified. It is or was in force.
         configuration: Configuration,
     },
@@ -151,8 +152,6 @@ pub enum Action {
     },
     /// The transfers of this [`Input::Submit`] are on disk.
     ConfirmSubmission(u64),
-    /// The core no longer holds submitted or restored transfers of these members, with this pending size.
-    ReleaseQuota(BTreeMap<MemberId, usize>),
     /// Execute this undecided block of the next slot without effect, and report
     /// [`Input::Speculated`]. Skipping it only delays receipts.
     Speculate(Block),

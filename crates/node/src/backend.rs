@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_core::Input;
+use delmora_mempool::Run;
 use delmora_persistence::find_check_scope;
 use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer,
-    TransferKey,
+    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -175,14 +175,14 @@ impl HealthReporter for RuntimeBackend {
 impl Submitter for RuntimeBackend {
     fn submit_transfers(
         &self,
-        transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         configuration: &Configuration,
         persisted: oneshot::Sender<()>,
     ) {
         let _order = self.state.submission_order.lock();
         self.inbox.send_command(Command::Submit {
             configuration: configuration.clone(),
-            transfers,
+            runs,
             persisted,
         });
     }

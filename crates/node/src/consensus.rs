@@ -113,7 +113,7 @@ impl ConsensusLoop {
                         drop(permits);
                     }
                     Command::Submit {
-                        transfers,
+                        runs,
                         configuration,
                         persisted,
                     } => {
@@ -124,7 +124,7 @@ impl ConsensusLoop {
                             now,
                             Input::Submit {
                                 id,
-                                transfers,
+                                runs,
                                 configuration,
                             },
                         );
@@ -188,7 +188,7 @@ impl ConsensusLoop {
 
     /// Returns the message to send, if `action` has one.
     fn perform_action(&mut self, action: Action) -> Option<Outgoing> {
-        let sinks = &self.sinks;
+        let sinks = &mut self.sinks;
         match action {
             Action::Send {
                 recipients,
@@ -233,7 +233,6 @@ impl ConsensusLoop {
                     let _ = persisted.send(());
                 }
             }
-            Action::ReleaseQuota(byte_counts) => sinks.api.release_quota(byte_counts),
             Action::Speculate(block) => drop(sinks.ledger.send(LedgerTask::Speculate(block))),
             Action::PublishExecutionCertificate(certificate) => {
                 sinks.api.publish_execution_certificate(certificate)

@@ -36,8 +36,8 @@ impl Simulation {
     pub(crate) fn submit_wal_group(&mut self, node: NodeIndex, group: WalGroup) -> Verdict {
         self.check_wal_write(node, &group)?;
         for entry in &group.records {
-            if let Record::Submitted(transfers) = &entry.record {
-                let byte_count: usize = transfers.iter().map(|item| item.as_bytes().len()).sum();
+            if let Record::Submitted(runs) = &entry.record {
+                let byte_count: usize = runs.iter().map(|run| run.as_bytes().len()).sum();
                 require!(
                     byte_count <= 1 << 20,
                     BoundedState,
@@ -77,7 +77,12 @@ impl Simulation {
         }
         let disk = &mut self.nodes[node].disk;
         if !self.scenario.uses_real_storage {
-            disk.shared_entries.extend(group.records);
+            for mut entry in group.records {
+                if let Record::Submitted(runs) = &mut entry.record {
+                    runs.iter_mut().for_each(|run| *run = run.to_uncharged());
+                }
+                disk.shared_entries.push(entry);
+            }
         }
         if let Some(slot) = group.prune_through {
             disk.shared_entries
