@@ -56,6 +56,7 @@ mod request_body;
 mod resolution;
 mod result_verifier;
 mod results;
+mod settlement;
 mod signing;
 mod slots;
 mod statement;
@@ -78,6 +79,7 @@ pub use payment::{LookupKey, Payment, PaymentSubject};
 pub use payments::Renewal;
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Lookup, PaymentResult, PaymentStatus, Resolution};
+pub use settlement::AppliedAction;
 pub use signing::{
     check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer, sign_transfers,
 };
