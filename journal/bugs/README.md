@@ -13,10 +13,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
-| [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
 | [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
-| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
-| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counts as a voter | Open | None recorded | A fix passed 2,000 seeds, but makes another test miss its timeout, whose restoration waits for each eviction |
@@ -142,6 +139,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB112](kb112-operator-certificate-fails-submit.md) | An operator's certificate failed `submit` | Fixed | None |
 | [KB113](kb113-timeout-after-partitions.md) | Partitions lengthened a timeout | Fixed | A path that stalls for 6 s reconnects, as in 0.3.1 |
 | [KB114](kb114-long-json-strings.md) | Long JSON strings were uncharged | Fixed | A JSON transfer above 64 KiB is rejected |
+| [KB115](kb115-accept-timeout-growth.md) | Idle connections extended the accept timeout | Fixed † | Slow handshakes can need more attempts |
 | [KB116](kb116-history-of-another-chain.md) | The index adopted a fork's history | Fixed † | A disk that is lost before this release's first start rebuilds all history |
 | [KB117](kb117-restart-after-an-override.md) | A restart undid an override | Fixed | One unlink and fsync |
 | [KB118](kb118-unproved-paid-before-date.md) | `paid_before_date` had no proof | Fixed | A re-dated file can exit with 3 until its deadline; reads of the statement |
@@ -223,7 +221,9 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB290](kb290-converted-references.md) | A converted reference pays again | Fixed | References are printable ASCII |
 | [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Gone with version 1 | None |
 | [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Gone with version 2 | None |
+| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | A limit; validators report it | None |
 | [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | A request that is over 6 s deep in a backlog can be sent twice |
+| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set does not exit | A limit; it reports the cause | One entry for each peer |
 | [KB300](kb300-recorded-row-paid-without-a-batch-id.md) | A recorded row was paid again after release 0.1.0 | Fixed | One more lookup for each resumed row, on a network that began with version 1 |
 | [KB301](kb301-outage-exits-like-an-invalid-file.md) | An outage gave the exit status of an invalid file | Fixed | `verify` and `reconcile` have exit status 3 |
 | [KB302](kb302-renewal-pays-an-unnamed-batch.md) | A renewal paid a file of release 0.1.0 again | Fixed | One more lookup for each row, on a network that began with version 1 |

@@ -257,6 +257,9 @@ pub struct Report {
     pub missing_proof_count: u64,
     /// A configuration whose valid proof a peer serves, although the finalized chain contradicts it (G6).
     pub contradicted_configuration: Option<u64>,
+    /// The current configuration, if `f + 1` of its validators report that they passed its first slot
+    /// without it. An override may have abandoned it. Retired keys can report the same, so it is a hint.
+    pub disputed_configuration: Option<u64>,
     /// The highest protocol version of each connected peer that has reported one (G8).
     pub supported_versions: BTreeMap<ValidatorIndex, u32>,
     /// One entry per validator of the current configuration.

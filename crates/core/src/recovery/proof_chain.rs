@@ -1,12 +1,13 @@
 //! The proofs from the genesis to the latest configuration (G6): built, fetched and served.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_types::ValidatorIndex;
 use delmora_types::governance::ConfigurationProof;
 
 use crate::context::Context;
 use crate::job::Task;
+use crate::message::Status;
 use crate::outbox::Outbox;
 use crate::{Message, timing};
 
@@ -19,6 +20,9 @@ pub(crate) struct ProofChain {
     pub proofs: Vec<ConfigurationProof>,
     /// The number of the last configuration whose valid proof the own chain contradicted.
     pub contradicted_number: Option<u64>,
+    /// The current configuration's number, for each of its validators that reported having passed
+    /// its first slot without it. It outlives the link, which bans close between two chains.
+    disputes: BTreeMap<ValidatorIndex, u64>,
     /// Peers take turns, so one honest holder is enough.
     last_asked: Option<ValidatorIndex>,
     /// The peers with an unanswered request. A reply counts after any delay.
@@ -41,8 +45,35 @@ impl ProofChain {
         Message::Proofs(proofs.map(|(_, proof)| proof.clone()).collect())
     }
 
-    /// Call it when a status claims more proofs than this validator has.
-    pub fn send_due_request(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// Notes whether `status` disputes the current configuration, and asks for the proofs that it shows.
+    pub fn handle_status(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ValidatorIndex,
+        status: &Status,
+    ) {
+        let current = context.membership.get_current();
+        match current.has_validator(sender)
+            && status.proof_count < current.get_number()
+            && status.finalized >= current.get_first_slot()
+        {
+            true => self.disputes.insert(sender, current.get_number()),
+            false => self.disputes.remove(&sender),
+        };
+        if status.proof_count > self.proofs.len() as u64 {
+            self.send_due_request(context, outbox);
+        }
+    }
+
+    /// See [`crate::Report::disputed_configuration`].
+    pub fn get_disputed_number(&self, context: &Context) -> Option<u64> {
+        let current = context.membership.get_current();
+        let disputes = (self.disputes.values()).filter(|number| **number == current.get_number());
+        (disputes.count() > current.get_max_faults()).then_some(current.get_number())
+    }
+
+    fn send_due_request(&mut self, context: &Context, outbox: &mut Outbox) {
         if context.now.monotonic_ms < self.next_request_ms {
             return;
         }

@@ -69,15 +69,11 @@ fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
     }
 }
 
-/// An open bug: KB296 in `journal/bugs/kb287-abandoned-configuration-proof.md`.
+/// KB296. It keeps the proof, since retired keys could send the same statuses against a real one.
 #[test]
-#[should_panic(expected = "the abandoned proof was adopted")]
-fn a_laggard_refuses_a_proof_that_its_peers_have_abandoned() {
+fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
     let mut voter = Harness::start_voter();
     let [holder, peers @ ..] = voter.quorum.0;
-    for peer in peers {
-        voter.deliver_status(peer, SLOT + WINDOW);
-    }
     let status = Status {
         proof_count: 1,
         ..Status::default()
@@ -87,8 +83,22 @@ fn a_laggard_refuses_a_proof_that_its_peers_have_abandoned() {
         holder,
         Message::Proofs(vec![build_suspension_proof(voter.quorum)]),
     );
-    let number = voter.replica.get_membership().get_current().get_number();
-    assert_eq!(number, 0, "the abandoned proof was adopted");
+    let first_slot = voter
+        .replica
+        .get_membership()
+        .get_current()
+        .get_first_slot();
+    for (peer, finalized, expected) in [
+        (peers[0], first_slot, None),
+        (peers[1], first_slot.saturating_sub(1), None),
+        (peers[1], first_slot, Some(1)),
+    ] {
+        voter.deliver_status(peer, finalized);
+        assert_eq!(voter.replica.get_report().disputed_configuration, expected);
+    }
+    assert_eq!(voter.replica.get_membership().get_current().get_number(), 1);
+    voter.deliver_message(peers[1], Message::Status(status));
+    assert_eq!(voter.replica.get_report().disputed_configuration, None);
 }
 
 /// A peer serves the proof before the validator finalizes another first block, and again afterwards.

@@ -579,10 +579,9 @@ fn a_change_is_not_reported_in_force_from_before_its_proposal() {
     }
 }
 
-/// An open bug: `journal/bugs/kb298-abandoned-set-bans-its-peers.md`.
+/// KB298.
 #[test]
-#[should_panic = "a ban prevents the exit of validator 3"]
-fn a_validator_of_an_abandoned_set_exits_with_the_cause() {
+fn a_validator_of_an_abandoned_set_is_unready_with_the_cause() {
     let (network, mut validators, directory) = start_network();
     let (path, first_port) = (directory.path(), find_free_ports());
     let get_address = |offset: u16| format!("127.0.0.1:{}", first_port + offset);
@@ -607,13 +606,5 @@ fn a_validator_of_an_abandoned_set_exits_with_the_cause() {
     }
     peers[0].wait_for_slot(last_slot + 50);
     let _validator = host.spawn_validator();
-    let has_exited = || host.read_log().contains("conflicts with a certified one");
-    wait_until("validator 3 exits, bans a peer or is banned", || {
-        let has_banned = (network.hosts.iter()).any(|host| {
-            host.read_log()
-                .contains("validator index is not in the configuration")
-        });
-        (has_banned || has_exited()).then_some(())
-    });
-    assert!(has_exited(), "a ban prevents the exit of validator 3");
+    host.wait_for_text("/readyz", "peers have continued without configuration 1");
 }

@@ -109,6 +109,11 @@ pub(super) fn describe_unknown_set(
     report: &Report,
     stall: Duration,
 ) -> Option<String> {
+    if let Some(number) = (report.disputed_configuration).filter(|_| stall > HALT_THRESHOLD) {
+        return Some(format!(
+            "peers have continued without configuration {number}, which an override may have abandoned; see \"Conflicting chains\" in docs/operations.md"
+        ));
+    }
     let responsive_count = report
         .peers
         .iter()
