@@ -32,10 +32,13 @@ impl Findings {
 /// Where the chain applies one bank's transfers.
 struct BankLedger {
     bank: u32,
-    /// The deadline of each planned transfer by sequence number, as time since the start of the load.
-    deadlines_ms: Vec<u64>,
-    /// The slot in which each id took effect, and whether it did so with the conflicting body.
-    effects: Vec<Option<(u64, bool)>>,
+    /// The arrival of each planned transfer by sequence number, as time since the start of the load.
+    arrivals_ms: Vec<u32>,
+    validity_ms: u64,
+    /// The index in `effects` for each of them, plus one, or 0 if its id took no effect.
+    effect_numbers: Vec<u32>,
+    /// The slot of each applied range, and whether it has the conflicting bodies.
+    effects: Vec<(u64, bool)>,
 }
 
 /// The applied ranges of each run and bank, with their slots.
@@ -107,13 +110,13 @@ fn check_shard(
         ),
     ];
     for (bank, times_us) in plan.iter_schedules() {
-        let deadlines_ms: Vec<_> = times_us
-            .map(|time_us| plan.validity_ms.saturating_add(time_us / 1000))
-            .collect();
+        let arrivals_ms: Vec<_> = times_us.map(|time_us| (time_us / 1000) as u32).collect();
         let mut ledger = BankLedger {
             bank,
-            effects: vec![None; deadlines_ms.len()],
-            deadlines_ms,
+            effect_numbers: vec![0; arrivals_ms.len()],
+            effects: Vec::new(),
+            arrivals_ms,
+            validity_ms: plan.validity_ms,
         };
         for &(is_conflicting, run_id, _) in &bodies {
             for &(slot, inclusion) in inclusions.get(&(run_id, bank)).into_iter().flatten() {
@@ -156,6 +159,16 @@ fn is_chain_drained(history: &History, shard: &LoadShard) -> bool {
 }
 
 impl BankLedger {
+    fn get_deadline_ms(&self, sequence: usize) -> Option<u64> {
+        let arrival_ms = *self.arrivals_ms.get(sequence)?;
+        Some(self.validity_ms.saturating_add(arrival_ms.into()))
+    }
+
+    fn get_effect(&self, sequence: usize) -> Option<(u64, bool)> {
+        let index = self.effect_numbers.get(sequence)?.checked_sub(1)?;
+        Some(self.effects[index as usize])
+    }
+
     fn add_inclusion(
         &mut self,
         effect: (u64, bool),
@@ -163,15 +176,16 @@ impl BankLedger {
         findings: &mut Findings,
     ) {
         let (bank, slot) = (self.bank, effect.0);
+        self.effects.push(effect);
         for sequence in (inclusion.first_sequence..).take(inclusion.transfer_count as usize) {
             let describe = || format!("bank {bank}, sequence {sequence}, slot {slot}");
-            match self.effects.get_mut(sequence as usize) {
+            match self.effect_numbers.get_mut(sequence as usize) {
                 None => findings.add_finding(
                     "P6",
                     "transfers in the chain were never submitted",
                     describe,
                 ),
-                Some(first @ None) => *first = Some(effect),
+                Some(number @ 0) => *number = self.effects.len() as u32,
                 Some(_) => findings.add_finding("P6", "ids took effect again", describe),
             }
         }
@@ -185,7 +199,7 @@ impl BankLedger {
         findings: &mut Findings,
     ) {
         for sequence in completion.get_sequences() {
-            let effect = self.effects.get(sequence as usize).copied().flatten();
+            let effect = self.get_effect(sequence as usize);
             let applied_slot = effect
                 .filter(|effect| effect.1 == is_conflicting)
                 .map(|effect| effect.0);
@@ -208,8 +222,8 @@ impl BankLedger {
                     ("P6", "conflicts have no applied body with their id")
                 }
                 (Verdict::Expired | Verdict::IdExpired, None)
-                    if self.deadlines_ms.get(sequence as usize)
-                        > Some(&(completion.elapsed_ms + MAX_CLOCK_LEAD_MS)) =>
+                    if self.get_deadline_ms(sequence as usize)
+                        > Some(completion.elapsed_ms + MAX_CLOCK_LEAD_MS) =>
                 {
                     (
                         "P6",
@@ -235,7 +249,7 @@ impl BankLedger {
         end_ms: u64,
         findings: &mut Findings,
     ) {
-        let mut is_sent = vec![true; self.effects.len()];
+        let mut is_sent = vec![true; self.arrivals_ms.len()];
         for completion in completions.iter().filter(|completion| {
             matches!(completion.verdict, Verdict::Refused | Verdict::IdRefused)
         }) {
@@ -245,7 +259,10 @@ impl BankLedger {
                 .for_each(|is_sent| *is_sent = false);
         }
         for (sequence, is_sent) in is_sent.into_iter().enumerate() {
-            if is_sent && self.effects[sequence].is_none() && self.deadlines_ms[sequence] > end_ms {
+            if is_sent
+                && self.get_effect(sequence).is_none()
+                && self.get_deadline_ms(sequence) > Some(end_ms)
+            {
                 let kind =
                     "transfers neither took effect nor expired, although the chain became idle";
                 findings.add_finding("P5", kind, || {

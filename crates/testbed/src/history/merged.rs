@@ -54,6 +54,8 @@ pub struct History {
     pub counters: BTreeMap<String, f64>,
     /// Counts of the banks' actions by name, summed over load generators.
     pub bank_counters: BTreeMap<String, u64>,
+    /// The longest lag of any load generator, for each second of the load in which it was high.
+    pub generator_lags_ms: BTreeMap<u64, u64>,
     /// Unix time and size of each measurement of a data directory.
     pub disk_samples: Vec<(u64, u64)>,
     /// The highest resident memory of each validator that exceeded its limit.
@@ -102,6 +104,7 @@ impl History {
             samples: BTreeMap::new(),
             counters: BTreeMap::new(),
             bank_counters: BTreeMap::new(),
+            generator_lags_ms: BTreeMap::new(),
             disk_samples: Vec::new(),
             audit_failures: Vec::new(),
             memory_excesses: BTreeMap::new(),
@@ -151,6 +154,10 @@ impl History {
                 for (name, count) in counters {
                     *self.bank_counters.entry(name).or_default() += count;
                 }
+            }
+            Record::GeneratorLagged { second, lag_ms } => {
+                let max_ms = self.generator_lags_ms.entry(second).or_default();
+                *max_ms = lag_ms.max(*max_ms);
             }
             Record::Credited(completion) => self.credits.push(completion),
             Record::Changed(change) => self.changes.push(change),

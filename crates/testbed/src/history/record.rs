@@ -165,6 +165,13 @@ pub enum Record {
         /// Their size, which is part of [`AuditedBlock::skipped_bytes`].
         byte_count: usize,
     },
+    /// A load generator submitted transfers long after their scheduled arrival. Since format version 6.
+    GeneratorLagged {
+        /// The second of their arrival, from the start of the load.
+        second: u64,
+        /// The longest lag.
+        lag_ms: u64,
+    },
 }
 
 /// Stores a value as JSON, so that it can gain fields with defaults.

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use delmora_client::{Client, Error, Resolution};
+use delmora_client::{Error, Resolution};
 use delmora_types::api::StatementPart;
-use delmora_types::{EncodedBody, MemberId};
+use delmora_types::{EncodedBody, MemberId, Transfer};
 use parking_lot::Mutex;
 
 use crate::history::{Completion, HashPrefix, Record, Recorder, Verdict};
-use crate::workload::{Arrival, CONFLICTING_RUN_BIT, Submission, TransferTag};
+use crate::workload::{Arrival, CONFLICTING_RUN_BIT, TransferTag};
 
 #[derive(Default)]
 struct Unrecorded {
@@ -22,7 +22,7 @@ struct Unrecorded {
     receipts: Vec<(u64, HashPrefix)>,
 }
 
-/// The results that client callbacks have delivered.
+/// The results that client callbacks have delivered to one bank.
 pub(super) struct CompletionQueue {
     start: Instant,
     /// Later results are not recorded, so an observer that outlasts this time has seen every receipt's slot.
@@ -46,29 +46,14 @@ impl Progress {
 /// One body, to which several clients and lookups may deliver a result.
 pub(super) struct SentTransfer {
     pub arrival: Arrival,
-    pub transfer: Submission,
+    /// `None` if the client signs the body, in a bundle.
+    pub signed: Option<Transfer>,
     pub is_conflicting: bool,
     pub first_verdict: OnceLock<Verdict>,
     pub queue: Arc<CompletionQueue>,
 }
 
 impl SentTransfer {
-    /// Submits the body through `client`, which passes its result to `handle_result`.
-    pub fn submit_body(
-        self: &Arc<Self>,
-        client: &Client,
-        handle_result: fn(&Self, Result<Resolution, Error>),
-    ) {
-        let recipient = self.clone();
-        let callback = move |result| handle_result(&recipient, result);
-        match &self.transfer {
-            Submission::Signed(transfer) => client.submit_with_callback(transfer.clone(), callback),
-            Submission::Unsigned(body, key) => {
-                client.submit_body_with_callback(body, key, callback)
-            }
-        }
-    }
-
     pub fn is_completed(&self) -> bool {
         self.first_verdict.get().is_some()
     }
@@ -81,12 +66,13 @@ impl SentTransfer {
 
     /// Queues the first result, and any later one that differs from it.
     pub fn push_result(&self, result: Result<Resolution, Error>) {
-        if Instant::now() > self.queue.deadline {
+        let now = Instant::now();
+        if now > self.queue.deadline {
             return;
         }
         // Only definite answers have a time, and equal times let long ranges of refusals merge.
         let elapsed_ms = if result.is_ok() {
-            self.queue.get_elapsed_ms()
+            self.queue.get_elapsed_ms(now)
         } else {
             0
         };
@@ -120,7 +106,9 @@ impl SentTransfer {
         unrecorded.completed_count += u64::from(is_first);
         if self.is_conflicting {
             unrecorded.conflicting_completions.push(completion);
-        } else {
+        } else if !(unrecorded.completions.last_mut())
+            .is_some_and(|range| extend_range(range, &completion))
+        {
             unrecorded.completions.push(completion);
         }
         if unrecorded.receipts.last() != receipt.as_ref() {
@@ -129,26 +117,21 @@ impl SentTransfer {
     }
 }
 
+/// Adds `next` to `range` if it continues that, and returns whether it did.
+fn extend_range(range: &mut Completion, next: &Completion) -> bool {
+    let is_continuation = (next.bank, next.verdict, next.elapsed_ms)
+        == (range.bank, range.verdict, range.elapsed_ms)
+        && next.first_sequence == range.get_sequences().end;
+    if is_continuation {
+        range.transfer_count += next.transfer_count;
+    }
+    is_continuation
+}
+
 /// Sorts `completions` and joins those that continue each other.
 fn merge_ranges(completions: &mut Vec<Completion>) {
     completions.sort_unstable_by_key(|completion| (completion.bank, completion.first_sequence));
-    completions.dedup_by(|next, range| {
-        let is_continuation = (
-            next.bank,
-            next.first_sequence,
-            next.verdict,
-            next.elapsed_ms,
-        ) == (
-            range.bank,
-            range.get_sequences().end,
-            range.verdict,
-            range.elapsed_ms,
-        );
-        if is_continuation {
-            range.transfer_count += next.transfer_count;
-        }
-        is_continuation
-    });
+    completions.dedup_by(|next, range| extend_range(range, next));
 }
 
 impl CompletionQueue {
@@ -160,13 +143,13 @@ impl CompletionQueue {
         }
     }
 
-    fn get_elapsed_ms(&self) -> u64 {
-        (self.start.elapsed().as_micros() as u64).div_ceil(1000)
+    fn get_elapsed_ms(&self, now: Instant) -> u64 {
+        ((now - self.start).as_micros() as u64).div_ceil(1000)
     }
 
     /// Queues the transfers of the run `run_id` that `creditor` received in `part`.
     pub fn push_credits(&self, run_id: u64, creditor: MemberId, part: &StatementPart) {
-        let elapsed_ms = self.get_elapsed_ms();
+        let elapsed_ms = self.get_elapsed_ms(Instant::now());
         for slot in part.iter_slots() {
             let build_credit = |body: &EncodedBody| {
                 let transfer = body.to_unsigned_transfer();

@@ -1,22 +1,20 @@
-//! Submits each transfer at its scheduled time, whatever became of the earlier ones.
+//! Connects the banks of a shard, runs its plan and records the results.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
 use delmora_types::{Hash, MemberId, SecretKey, Slot};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hdrhistogram::Histogram;
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use super::bank::Bank;
+use super::bank::{Bank, BankClients};
 use super::completions::{CompletionQueue, Progress};
-use super::signer::{SignedChunk, start_signer};
+use super::dispatcher::dispatch_plan;
+use super::signer::Signer;
 use crate::clock::{convert_to_instant, get_unix_time_ms};
 use crate::deployment::Deployment;
 use crate::history::{GeneratorStatistics, Record, Recorder};
@@ -25,8 +23,6 @@ use crate::workload::{BankPlacement, LoadPlan};
 
 /// The time that the signer needs before the first arrival.
 pub(crate) const SIGNING_LEAD_MS: u64 = 500;
-/// Arrivals are submitted on ticks, which bounds the wake-ups. The wait counts as latency.
-const DISPATCH_TICK_US: u64 = 500;
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// The generator's own deadline ends the run, so clients retry for longer than any run.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(72 * 3600);
@@ -42,57 +38,7 @@ pub(crate) struct LoadGenerator {
     keys: BTreeMap<u32, SecretKey>,
     /// A slot before the load, if the banks follow their statements.
     first_statement_slot: Option<Slot>,
-    banks: BTreeMap<u32, Arc<Bank>>,
-}
-
-struct Dispatcher {
-    start: Instant,
-    banks: BTreeMap<u32, Arc<Bank>>,
-    completions: Arc<CompletionQueue>,
-}
-
-struct DispatchSummary {
-    lag_us: Histogram<u64>,
-    late_signature_count: u64,
-    body_count: u64,
-}
-
-impl Dispatcher {
-    fn dispatch_transfers(
-        &self,
-        chunks: Receiver<Result<SignedChunk>>,
-        is_cancelled: impl Fn() -> bool,
-    ) -> Result<DispatchSummary> {
-        let mut summary = DispatchSummary {
-            lag_us: Histogram::new(2)?,
-            late_signature_count: 0,
-            body_count: 0,
-        };
-        for chunk in chunks.iter().take_while(|_| !is_cancelled()) {
-            let SignedChunk {
-                transfers,
-                signed_at,
-            } = chunk?;
-            for generated in transfers {
-                let arrival = generated.arrival;
-                let scheduled = self.start + Duration::from_micros(arrival.offset_us);
-                if scheduled > Instant::now() {
-                    let tick = self.start
-                        + Duration::from_micros(
-                            arrival.offset_us.next_multiple_of(DISPATCH_TICK_US),
-                        );
-                    std::thread::sleep(tick.saturating_duration_since(Instant::now()));
-                }
-                summary.body_count += 1 + u64::from(generated.conflicting.is_some());
-                self.banks[&arrival.bank].submit_transfer(generated, &self.completions);
-                summary
-                    .lag_us
-                    .record(scheduled.elapsed().as_micros() as u64)?;
-                summary.late_signature_count += u64::from(signed_at > scheduled);
-            }
-        }
-        Ok(summary)
-    }
+    clients: BTreeMap<u32, BankClients>,
 }
 
 impl LoadGenerator {
@@ -129,12 +75,12 @@ impl LoadGenerator {
             if !workload.is_bulk_bank(bank) {
                 config.max_pending_bytes = MAX_PENDING_BYTES;
             }
-            let connected = Bank::start_clients(config, workload, &verifier)?;
+            let connected = BankClients::start_clients(config, workload, &verifier)?;
             // A task, so that the TLS handshakes of thousands of banks use every worker thread.
             let client = connected.client.clone();
             let connecting = tokio::spawn(async move { client.wait_until_connected().await });
             connecting.await?.context("no validator is ready")?;
-            anyhow::Ok((bank, Arc::new(connected)))
+            anyhow::Ok((bank, connected))
         };
         let connected_banks: BTreeMap<_, _> = stream::iter(banks)
             .map(connect_bank)
@@ -154,7 +100,7 @@ impl LoadGenerator {
             network_id: deployment.genesis.get_network_id(),
             keys: keys.collect::<Result<_>>()?,
             first_statement_slot,
-            banks: connected_banks,
+            clients: connected_banks,
         })
     }
 
@@ -175,72 +121,70 @@ impl LoadGenerator {
         })?;
         let deadline = start + Duration::from_millis(deadline_ms - plan.start_time_ms);
         recorder.append_record(Record::LoadStarted(plan.clone().into()));
-        let chunks = start_signer(plan.clone(), self.network_id, self.keys)?;
-        let completions = Arc::new(CompletionQueue::new(start, deadline));
-        let dispatcher = Dispatcher {
-            start,
-            banks: self.banks.clone(),
-            completions: completions.clone(),
+        let shared_plan = Arc::new(plan.clone());
+        let build_bank = |(bank, clients)| {
+            let (key, queue) = (
+                self.keys[&bank].clone(),
+                CompletionQueue::new(start, deadline),
+            );
+            (
+                bank,
+                Arc::new(Bank::new(clients, key, shared_plan.clone(), queue)),
+            )
         };
-        let (summary_sender, mut summary_receiver) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("load-dispatcher".into())
-            .spawn(move || {
-                let result = dispatcher.dispatch_transfers(chunks, || summary_sender.is_closed());
-                // The receiver is gone only if the run was cancelled.
-                let _ = summary_sender.send(result);
-            })?;
-
-        let _retries: JoinSet<()> = self
-            .banks
-            .values()
-            .cloned()
-            .map(Bank::retry_late_transfers)
-            .collect();
+        let banks: BTreeMap<_, _> = self.clients.into_iter().map(build_bank).collect();
+        let signer = Signer::new(plan, self.network_id, self.keys)?;
+        let _retries = Bank::spawn_retries(banks.values().cloned().collect(), &plan.workload);
         let mut followers = JoinSet::new();
         if let Some(first_slot) = self.first_statement_slot {
-            for (&member, bank) in &self.banks {
-                followers.spawn(bank.clone().follow_statement(
-                    MemberId(member),
-                    first_slot,
-                    plan.start_time_ms,
-                    completions.clone(),
-                ));
+            for (&member, bank) in &banks {
+                followers.spawn(bank.clone().follow_statement(MemberId(member), first_slot));
             }
         }
-        let client_statistics = || self.banks.values().map(|bank| bank.client.get_statistics());
+        let client_statistics = || banks.values().map(|bank| bank.client.get_statistics());
         let count_failovers = || {
             client_statistics()
                 .map(|statistics| statistics.failover_count)
                 .sum::<u64>()
         };
-        // Clients that connect while the network starts move to whichever validator is ready first.
-        tokio::time::sleep_until(start.into()).await;
-        let startup_failover_count = count_failovers();
+        let record_results = |progress: &mut Progress| {
+            (banks.values()).for_each(|bank| bank.queue.record_results(recorder, progress));
+        };
         let mut progress = Progress::default();
-        let summary = loop {
-            match tokio::time::timeout(RECORD_INTERVAL, &mut summary_receiver).await {
-                Ok(result) => break result??,
-                Err(_) => completions.record_results(recorder, &mut progress),
+        let mut dispatch = std::pin::pin!(async {
+            // Clients that connect while the network starts move to whichever validator is ready first.
+            let count_startup_failovers = async {
+                tokio::time::sleep_until(start.into()).await;
+                Ok(count_failovers())
+            };
+            tokio::try_join!(
+                dispatch_plan(plan, start, &banks, signer),
+                count_startup_failovers
+            )
+        });
+        let (summary, startup_failover_count) = loop {
+            match tokio::time::timeout(RECORD_INTERVAL, &mut dispatch).await {
+                Ok(result) => break result?,
+                Err(_) => record_results(&mut progress),
             }
         };
+        for (&second, &lag_ms) in &summary.high_lags_ms {
+            recorder.append_record(Record::GeneratorLagged { second, lag_ms });
+        }
         while progress.completed_count < summary.body_count && Instant::now() < deadline {
             tokio::time::sleep(RECORD_INTERVAL).await;
-            completions.record_results(recorder, &mut progress);
+            record_results(&mut progress);
         }
 
         let last_slot = progress.get_highest_receipt_slot() + STATEMENT_DRAIN_SLOT_COUNT;
         let is_behind = |bank: &Arc<Bank>| bank.statement_slot.load(Relaxed) < last_slot;
-        while !followers.is_empty()
-            && self.banks.values().any(is_behind)
-            && Instant::now() < deadline
-        {
+        while !followers.is_empty() && banks.values().any(is_behind) && Instant::now() < deadline {
             tokio::time::sleep(RECORD_INTERVAL).await;
         }
-        completions.record_results(recorder, &mut progress);
+        record_results(&mut progress);
 
         let mut counters = BTreeMap::new();
-        for (name, count) in self.banks.values().flat_map(|bank| bank.list_counters()) {
+        for (name, count) in banks.values().flat_map(|bank| bank.list_counters()) {
             *counters.entry(name.to_owned()).or_default() += count;
         }
         recorder.append_record(Record::BanksStopped {

@@ -3,6 +3,7 @@
 mod bank;
 mod command;
 mod completions;
+mod dispatcher;
 mod generator;
 mod signer;
 

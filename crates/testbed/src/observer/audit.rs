@@ -34,32 +34,34 @@ pub(crate) fn iter_segments(
 }
 
 fn list_inclusions(finalized: &FinalizedBlock) -> Vec<Inclusion> {
-    let mut inclusions: Vec<Inclusion> = finalized
-        .iter_outcomes()
-        .filter_map(|(transfer, outcome)| {
-            let TransferTag {
-                run_id,
-                sequence: first_sequence,
-            } = TransferTag::from_transfer(transfer)?;
-            let (bank, is_applied) = (transfer.get_debtor_member().0, outcome == Outcome::Applied);
-            Some(Inclusion {
-                run_id,
-                bank,
-                is_applied,
-                first_sequence,
-                transfer_count: 1,
-            })
-        })
-        .collect();
     let get_group =
         |inclusion: &Inclusion| (inclusion.run_id, inclusion.bank, inclusion.is_applied);
-    inclusions.sort_unstable_by_key(|inclusion| (get_group(inclusion), inclusion.first_sequence));
-    inclusions.dedup_by(|next, range| {
+    let extend_range = |range: &mut Inclusion, next: &Inclusion| {
         let is_continuation = get_group(next) == get_group(range)
             && next.first_sequence == range.first_sequence + u64::from(range.transfer_count);
-        range.transfer_count += u32::from(is_continuation);
+        if is_continuation {
+            range.transfer_count += next.transfer_count;
+        }
         is_continuation
-    });
+    };
+    let mut inclusions: Vec<Inclusion> = Vec::new();
+    for (transfer, outcome) in finalized.iter_outcomes() {
+        let Some(tag) = TransferTag::from_transfer(transfer) else {
+            continue;
+        };
+        let next = Inclusion {
+            run_id: tag.run_id,
+            bank: transfer.get_debtor_member().0,
+            is_applied: outcome == Outcome::Applied,
+            first_sequence: tag.sequence,
+            transfer_count: 1,
+        };
+        if !(inclusions.last_mut()).is_some_and(|range| extend_range(range, &next)) {
+            inclusions.push(next);
+        }
+    }
+    inclusions.sort_unstable_by_key(|inclusion| (get_group(inclusion), inclusion.first_sequence));
+    inclusions.dedup_by(|next, range| extend_range(range, next));
     inclusions
 }
 

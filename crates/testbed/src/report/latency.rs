@@ -1,4 +1,6 @@
 //! Latency from scheduled arrival to verified receipt, reconstructed for every planned transfer.
+//!
+//! The transfers of one bank at a time are added to histograms, whose size does not follow the rate.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -7,29 +9,65 @@ use serde::Serialize;
 
 use crate::history::{Completion, History, Verdict};
 
+/// In place of a time or a latency, both of which are otherwise whole milliseconds.
 const UNFINISHED: u32 = u32::MAX;
 /// A backlog counts as cleared once no pending transfer is older than this.
 const MAX_PENDING_AGE_MS: u64 = 2000;
+/// The lengths of a histogram's interval. Each divides the step of the report's series.
+const BUCKET_LENGTHS_MS: [u64; 4] = [2, 10, 50, 250];
+const MAX_BUCKET_COUNT: u64 = 20_000;
 
-#[derive(Clone, Copy)]
-struct TransferTiming {
-    /// Scheduled arrival, since the start of the load.
-    arrival_ms: u32,
-    /// In units of 100 microseconds, rounded up, or [`UNFINISHED`].
-    latency: u32,
-}
-
-fn convert_to_ms(latency: u32) -> f64 {
-    if latency == UNFINISHED {
+fn convert_to_ms(time: u32) -> f64 {
+    if time == UNFINISHED {
         f64::INFINITY
     } else {
-        f64::from(latency) / 10.0
+        f64::from(time)
     }
 }
 
+/// The times of one transfer, since the start of the load.
+#[derive(Clone, Copy)]
+struct TransferTiming {
+    arrival_ms: u32,
+    /// Its first receipt or conflict. Several clients may answer for one transfer.
+    completion_ms: u32,
+    /// Its first proved expiry.
+    expiry_ms: u32,
+}
+
 impl TransferTiming {
-    fn get_completion_ms(self) -> f64 {
-        f64::from(self.arrival_ms) + convert_to_ms(self.latency)
+    /// Returns the timings of one bank's arrivals, by sequence number.
+    fn list_timings(
+        arrivals_us: impl Iterator<Item = u64>,
+        completions: &[&Completion],
+    ) -> Vec<Self> {
+        let mut timings = Vec::from_iter(arrivals_us.map(|arrival_us| Self {
+            arrival_ms: (arrival_us / 1000) as u32,
+            completion_ms: UNFINISHED,
+            expiry_ms: UNFINISHED,
+        }));
+        for completion in completions {
+            let elapsed_ms = u32::try_from(completion.elapsed_ms).unwrap_or(UNFINISHED);
+            let selected = timings.iter_mut().skip(completion.first_sequence as usize);
+            for timing in selected.take(completion.transfer_count as usize) {
+                let time_ms = match completion.verdict {
+                    Verdict::Finalized(_) | Verdict::Conflict => &mut timing.completion_ms,
+                    Verdict::Expired | Verdict::IdExpired => &mut timing.expiry_ms,
+                    Verdict::Refused | Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {
+                        break;
+                    }
+                };
+                *time_ms = elapsed_ms.max(timing.arrival_ms).min(*time_ms);
+            }
+        }
+        timings
+    }
+
+    fn get_latency_ms(self, time_ms: u32) -> u32 {
+        match time_ms {
+            UNFINISHED => UNFINISHED,
+            time_ms => time_ms - self.arrival_ms,
+        }
     }
 }
 
@@ -47,10 +85,63 @@ pub struct Percentiles {
     pub max_ms: f64,
 }
 
-/// The timing of a group of banks' transfers, ordered by arrival.
+/// Each latency with its number of transfers, in ascending order.
+#[derive(Clone, Default)]
+struct Histogram(Vec<(u32, u32)>);
+
+impl Histogram {
+    fn add_transfers(&mut self, latency_ms: u32, count: u32) {
+        match self.0.binary_search_by_key(&latency_ms, |entry| entry.0) {
+            Ok(index) => self.0[index].1 += count,
+            Err(index) => self.0.insert(index, (latency_ms, count)),
+        }
+    }
+}
+
+impl Percentiles {
+    /// Returns the nearest-rank percentiles of pairs of a latency and its number of transfers.
+    fn from_counts(counts: impl Iterator<Item = (u32, u32)>) -> Self {
+        let mut totals: HashMap<u32, usize> = HashMap::new();
+        counts.for_each(|(latency_ms, count)| {
+            *totals.entry(latency_ms).or_default() += count as usize
+        });
+        let mut totals = Vec::from_iter(totals);
+        totals.sort_unstable();
+        let transfer_count: usize = totals.iter().map(|entry| entry.1).sum();
+        let select_percentile = |percent: usize| {
+            let (rank, mut cumulative_count) = ((transfer_count * percent).div_ceil(100), 0);
+            let entry = totals.iter().find(|(_, count)| {
+                cumulative_count += count;
+                cumulative_count >= rank
+            });
+            entry.map_or(f64::NAN, |entry| convert_to_ms(entry.0))
+        };
+        Self {
+            transfer_count,
+            p50_ms: select_percentile(50),
+            p99_ms: select_percentile(99),
+            max_ms: select_percentile(100),
+        }
+    }
+}
+
+/// One millisecond of the load.
+#[derive(Clone, Copy, Default)]
+struct Millisecond {
+    arrival_count: u32,
+    /// The latest completion of its arrivals.
+    last_completion_ms: u32,
+    /// Transfers that completed in it.
+    completion_count: u32,
+}
+
+/// The timing of a group of banks' transfers.
 #[derive(Default)]
 pub(super) struct LatencyTable {
-    timings: Vec<TransferTiming>,
+    milliseconds: Vec<Millisecond>,
+    /// The latencies of the arrivals in each interval of `bucket_ms`.
+    buckets: Vec<Histogram>,
+    bucket_ms: u64,
     /// Transfers that their client's full queue refused.
     pub refused_count: u64,
     /// The unfinished transfers that are verified to have expired.
@@ -59,7 +150,24 @@ pub(super) struct LatencyTable {
     pub max_result_latency_ms: f64,
 }
 
+/// Returns the element `index` of `values`, which grows as needed.
+fn get_or_extend<T: Clone + Default>(values: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= values.len() {
+        values.resize(index + 1, T::default());
+    }
+    &mut values[index]
+}
+
 impl LatencyTable {
+    fn new(total_ms: u64) -> Self {
+        let bucket_ms = (BUCKET_LENGTHS_MS.into_iter())
+            .find(|length_ms| total_ms / length_ms <= MAX_BUCKET_COUNT);
+        Self {
+            bucket_ms: bucket_ms.unwrap_or(BUCKET_LENGTHS_MS[BUCKET_LENGTHS_MS.len() - 1]),
+            ..Self::default()
+        }
+    }
+
     /// Builds the table of the banks that `is_selected` accepts.
     pub fn build_table(history: &History, is_selected: impl Fn(u32) -> bool) -> Self {
         let completions = history
@@ -75,22 +183,12 @@ impl LatencyTable {
         mut completions: HashMap<u32, Vec<&Completion>>,
         is_selected: impl Fn(u32) -> bool,
     ) -> Self {
-        let mut table = Self::default();
-        for shard in &history.shards {
-            for (bank, times_us) in shard
-                .plan
-                .iter_schedules()
-                .filter(|(bank, _)| is_selected(*bank))
-            {
-                table.add_bank(
-                    &Vec::from_iter(times_us),
-                    &completions.remove(&bank).unwrap_or_default(),
-                );
-            }
+        let plans = || history.shards.iter().map(|shard| &shard.plan);
+        let mut table = Self::new(plans().next().map_or(0, |plan| plan.get_total_ms()));
+        let schedules = plans().flat_map(|plan| plan.iter_schedules());
+        for (bank, times_us) in schedules.filter(|(bank, _)| is_selected(*bank)) {
+            table.add_bank(times_us, &completions.remove(&bank).unwrap_or_default());
         }
-        table
-            .timings
-            .sort_unstable_by_key(|timing| timing.arrival_ms);
         table
     }
 
@@ -100,12 +198,12 @@ impl LatencyTable {
         for shard in &history.shards {
             let mut completions = Completion::group_by_bank(&shard.completions);
             for (bank, times_us) in shard.plan.iter_schedules() {
-                let mut table = Self::default();
-                table.add_bank(
-                    &Vec::from_iter(times_us),
-                    &completions.remove(&bank).unwrap_or_default(),
-                );
-                let p99_ms = table.compute_percentiles(from_ms..u64::MAX).p99_ms;
+                let completions = completions.remove(&bank).unwrap_or_default();
+                let timings = TransferTiming::list_timings(times_us, &completions);
+                let counts = (timings.iter())
+                    .filter(|timing| u64::from(timing.arrival_ms) >= from_ms)
+                    .map(|timing| (timing.get_latency_ms(timing.completion_ms), 1));
+                let p99_ms = Percentiles::from_counts(counts).p99_ms;
                 if !p99_ms.is_nan() && !shard.plan.workload.is_bulk_bank(bank) {
                     p99s_ms.push((bank, p99_ms));
                 }
@@ -114,114 +212,96 @@ impl LatencyTable {
         (p99s_ms.into_iter()).max_by(|first, second| first.1.total_cmp(&second.1))
     }
 
-    fn add_bank(&mut self, arrivals_us: &[u64], completions: &[&Completion]) {
-        // Several clients may answer for one transfer, and each answer has a completion.
-        let mut latencies = vec![[UNFINISHED; 2]; arrivals_us.len()];
-        for completion in completions {
-            let kind = match completion.verdict {
-                Verdict::Finalized(_) | Verdict::Conflict => 0,
-                Verdict::Expired | Verdict::IdExpired => 1,
-                Verdict::Refused => {
-                    self.refused_count += u64::from(completion.transfer_count);
-                    continue;
-                }
-                Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => continue,
-            };
-            let sequences = completion.get_sequences().map(|sequence| sequence as usize);
-            for sequence in sequences.take_while(|&sequence| sequence < arrivals_us.len()) {
-                let completion_us = completion.elapsed_ms.saturating_mul(1000);
-                let latency_us = completion_us.saturating_sub(arrivals_us[sequence]);
-                let latency = u32::try_from(latency_us.div_ceil(100)).unwrap_or(UNFINISHED);
-                latencies[sequence][kind] = latencies[sequence][kind].min(latency);
+    fn add_bank(&mut self, arrivals_us: impl Iterator<Item = u64>, completions: &[&Completion]) {
+        self.refused_count += (completions.iter())
+            .filter(|completion| completion.verdict == Verdict::Refused)
+            .map(|completion| u64::from(completion.transfer_count))
+            .sum::<u64>();
+        let get_times =
+            |timing: &TransferTiming| (timing.arrival_ms, timing.completion_ms, timing.expiry_ms);
+        let timings = TransferTiming::list_timings(arrivals_us, completions);
+        for equal in timings.chunk_by(|first, second| get_times(first) == get_times(second)) {
+            let (timing, count) = (equal[0], equal.len() as u32);
+            let (arrival_ms, completion_ms, expiry_ms) = get_times(&timing);
+            let arrival = get_or_extend(&mut self.milliseconds, arrival_ms as usize);
+            arrival.arrival_count += count;
+            arrival.last_completion_ms = arrival.last_completion_ms.max(completion_ms);
+            if completion_ms != UNFINISHED {
+                get_or_extend(&mut self.milliseconds, completion_ms as usize).completion_count +=
+                    count;
+            } else if expiry_ms != UNFINISHED {
+                self.expired_count += u64::from(count);
             }
-        }
-        for (arrival_us, [latency, expiry_latency]) in arrivals_us.iter().zip(latencies) {
-            self.expired_count += u64::from(latency == UNFINISHED && expiry_latency != UNFINISHED);
-            self.max_result_latency_ms =
-                (self.max_result_latency_ms).max(convert_to_ms(latency.min(expiry_latency)));
-            self.timings.push(TransferTiming {
-                arrival_ms: (arrival_us / 1000) as u32,
-                latency,
-            });
+            let result_latency_ms =
+                convert_to_ms(timing.get_latency_ms(completion_ms.min(expiry_ms)));
+            self.max_result_latency_ms = self.max_result_latency_ms.max(result_latency_ms);
+            get_or_extend(
+                &mut self.buckets,
+                (u64::from(arrival_ms) / self.bucket_ms) as usize,
+            )
+            .add_transfers(timing.get_latency_ms(completion_ms), count);
         }
     }
 
-    fn count_arrivals_before(&self, time_ms: u64) -> usize {
-        self.timings
-            .partition_point(|timing| u64::from(timing.arrival_ms) < time_ms)
+    fn sum_counts(&self, interval_ms: Range<u64>, get_count: fn(&Millisecond) -> u32) -> u64 {
+        let selected = self.milliseconds.iter().take(interval_ms.end as usize);
+        (selected.skip(interval_ms.start as usize))
+            .map(|millisecond| u64::from(get_count(millisecond)))
+            .sum()
     }
 
     /// Returns the number of planned transfers.
     pub fn get_transfer_count(&self) -> u64 {
-        self.timings.len() as u64
+        self.sum_counts(0..u64::MAX, |millisecond| millisecond.arrival_count)
     }
 
     /// Returns the number of transfers without a verified receipt.
     pub fn count_unfinished(&self) -> u64 {
-        self.timings
-            .iter()
-            .filter(|timing| timing.latency == UNFINISHED)
-            .count() as u64
+        self.get_transfer_count() - self.count_completions(&(0..u64::MAX))
     }
 
     /// Returns the arrival of the last transfer without a verified receipt.
     pub fn find_last_unfinished_ms(&self) -> Option<u64> {
-        let timing = self
-            .timings
-            .iter()
-            .rfind(|timing| timing.latency == UNFINISHED)?;
-        Some(timing.arrival_ms.into())
+        (self.milliseconds.iter())
+            .rposition(|millisecond| millisecond.last_completion_ms == UNFINISHED)
+            .map(|arrival_ms| arrival_ms as u64)
     }
 
     /// Returns the number of transfers that had arrived but not completed at `time_ms`.
     pub fn count_pending(&self, time_ms: u64) -> u64 {
-        let arrived = &self.timings[..self.count_arrivals_before(time_ms)];
-        arrived
-            .iter()
-            .filter(|timing| timing.get_completion_ms() > time_ms as f64)
-            .count() as u64
+        self.sum_counts(0..time_ms, |millisecond| millisecond.arrival_count)
+            .saturating_sub(self.count_completions(&(0..time_ms.saturating_add(1))))
     }
 
     /// Returns the number of receipts verified during `interval_ms`.
     pub fn count_completions(&self, interval_ms: &Range<u64>) -> u64 {
-        let interval_ms = interval_ms.start as f64..interval_ms.end as f64;
-        self.timings
-            .iter()
-            .filter(|timing| interval_ms.contains(&timing.get_completion_ms()))
-            .count() as u64
+        self.sum_counts(interval_ms.clone(), |millisecond| {
+            millisecond.completion_count
+        })
     }
 
-    /// Returns the nearest-rank percentiles of the transfers that arrived during `interval_ms`.
+    /// Returns the percentiles of the transfers that arrived during `interval_ms`, which is widened to whole buckets.
     pub fn compute_percentiles(&self, interval_ms: Range<u64>) -> Percentiles {
-        let start = self.count_arrivals_before(interval_ms.start);
-        let end = self.count_arrivals_before(interval_ms.end).max(start);
-        let mut latencies: Vec<u32> = self.timings[start..end]
-            .iter()
-            .map(|timing| timing.latency)
-            .collect();
-        let mut select_percentile = |percent: usize| match (latencies.len() * percent).div_ceil(100)
-        {
-            0 => f64::NAN,
-            rank => convert_to_ms(*latencies.select_nth_unstable(rank - 1).1),
+        let end_ms = if interval_ms.is_empty() {
+            0
+        } else {
+            interval_ms.end
         };
-        Percentiles {
-            transfer_count: end - start,
-            p50_ms: select_percentile(50),
-            p99_ms: select_percentile(99),
-            max_ms: select_percentile(100),
-        }
+        let buckets = (self.buckets.iter())
+            .take(end_ms.div_ceil(self.bucket_ms) as usize)
+            .skip((interval_ms.start / self.bucket_ms) as usize);
+        Percentiles::from_counts(buckets.flat_map(|bucket| bucket.0.iter().copied()))
     }
 
     /// Returns the first time from `heal_ms` on at which every transfer that arrived before
     /// `heal_ms` has its receipt and no pending transfer is older than [`MAX_PENDING_AGE_MS`].
     pub fn find_backlog_end_ms(&self, heal_ms: u64) -> f64 {
         let mut end_ms = heal_ms as f64;
-        for timing in &self.timings {
-            let arrival_ms = u64::from(timing.arrival_ms);
+        for (arrival_ms, millisecond) in (0..).zip(&self.milliseconds) {
             if arrival_ms >= heal_ms && (arrival_ms + MAX_PENDING_AGE_MS) as f64 >= end_ms {
                 break;
             }
-            end_ms = end_ms.max(timing.get_completion_ms());
+            end_ms = end_ms.max(convert_to_ms(millisecond.last_completion_ms));
         }
         end_ms
     }
@@ -249,8 +329,11 @@ mod tests {
                 })
             })
             .collect();
-        let mut table = LatencyTable::default();
-        table.add_bank(&arrivals_us, &completions.iter().collect::<Vec<_>>());
+        let mut table = LatencyTable::new(10_000);
+        table.add_bank(
+            arrivals_us.into_iter(),
+            &completions.iter().collect::<Vec<_>>(),
+        );
         table
     }
 
@@ -274,8 +357,11 @@ mod tests {
             verdict,
             elapsed_ms,
         });
-        let mut table = LatencyTable::default();
-        table.add_bank(&[100_000, 200_000], &Vec::from_iter(&completions));
+        let mut table = LatencyTable::new(10_000);
+        table.add_bank(
+            [100_000, 200_000].into_iter(),
+            &Vec::from_iter(&completions),
+        );
         assert_eq!((table.expired_count, table.count_unfinished()), (2, 2));
         assert_eq!(table.max_result_latency_ms, 7400.0);
     }

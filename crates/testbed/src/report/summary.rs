@@ -97,6 +97,8 @@ pub struct LoadFigures {
     pub surges: Vec<SurgeFigures>,
     /// The worst lag and the total counts of the load generators.
     pub generator: GeneratorStatistics,
+    /// Each second in which a generator lagged by over 50 ms, and that lag in ms. Latency includes the lag.
+    pub generator_lags: Vec<(f64, u64)>,
     /// Latency for each 5 s.
     pub latency_windows: Vec<SeriesPoint>,
     /// Latency for each 250 ms, for plots.
@@ -247,6 +249,9 @@ impl LoadFigures {
             }),
             surges: SurgeFigures::list_figures(history, plan, latencies),
             generator: merge_generator_statistics(history),
+            generator_lags: (history.generator_lags_ms.iter())
+                .map(|(&second, &lag_ms)| (second as f64 - plan.warmup_ms as f64 / 1e3, lag_ms))
+                .collect(),
             latency_windows: build_series(plan, latencies, WINDOW_MS),
             latency_series: build_series(plan, latencies, SERIES_STEP_MS),
         }

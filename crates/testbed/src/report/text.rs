@@ -102,6 +102,16 @@ impl Display for LoadFigures {
             generator.resubmitted_transfer_count
         );
         write_row(formatter, "generator", value)?;
+        if let (Some(first), Some(last)) = (self.generator_lags.first(), self.generator_lags.last())
+        {
+            let value = format!(
+                "by over 50 ms in {} seconds between {} and {} s; latency includes that",
+                self.generator_lags.len(),
+                first.0,
+                last.0 + 1.0
+            );
+            write_row(formatter, "GENERATOR LAGGED", value)?;
+        }
         let counters = self.bank_counters.iter().filter(|(_, count)| **count > 0);
         let counters: Vec<_> = counters
             .map(|(name, count)| format!("{name} {count}"))

@@ -11,6 +11,4 @@ pub use plan::{
     Workload,
 };
 pub use surge::Surge;
-pub(crate) use transfers::{
-    Arrival, CONFLICTING_RUN_BIT, GeneratedTransfer, Submission, TransferTag, build_transfer,
-};
+pub(crate) use transfers::{Arrival, CONFLICTING_RUN_BIT, TransferTag, build_bodies};

@@ -313,6 +313,23 @@ impl LoadPlan {
         self.warmup_ms + self.duration_ms
     }
 
+    /// Returns each bank with its highest rate.
+    pub(crate) fn list_peak_rates(&self) -> Vec<(u32, f64)> {
+        let rates = self.workload.list_bank_rates();
+        let compute_rate = |&bank: &u32| {
+            let factor = Surge::find_max_factor(&self.list_bank_surges(bank, &rates));
+            (bank, rates[bank as usize] * factor)
+        };
+        self.banks.iter().map(compute_rate).collect()
+    }
+
+    fn list_bank_surges(&self, bank: u32, rates: &[f64]) -> Vec<Surge> {
+        let regular_rates = &rates[..self.workload.banks as usize];
+        (self.surges.iter())
+            .map(|surge| surge.restrict_to_bank(bank, regular_rates))
+            .collect()
+    }
+
     /// Returns each bank with its Poisson arrival times, in microseconds after the start.
     /// The index of an arrival is its transfer's sequence number.
     pub fn iter_schedules(
@@ -326,10 +343,7 @@ impl LoadPlan {
             let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
             rng.set_stream(bank.into());
             let (mean_gap_us, mut base_time_us) = (1e6 / rates[bank as usize], 0.0);
-            let regular_rates = &rates[..self.workload.banks as usize];
-            let surges = Vec::from_iter(
-                (self.surges.iter()).map(|surge| surge.restrict_to_bank(bank, regular_rates)),
-            );
+            let surges = self.list_bank_surges(bank, &rates);
             let times_us = std::iter::from_fn(move || {
                 base_time_us -= mean_gap_us * (1.0 - rng.random::<f64>()).ln();
                 let time_us = surges.iter().fold(base_time_us, |time_us, surge| {

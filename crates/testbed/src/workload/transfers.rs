@@ -1,14 +1,14 @@
 //! The contents of generated transfers.
 
-use anyhow::Result;
-use delmora_types::{Hash, MemberId, SecretKey, Transfer, TransferBody, TransferRef};
+use delmora_types::{MemberId, TransferBody, TransferRef};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::plan::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES, Signing};
+use super::plan::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES};
 
 const TAG_PREFIX: &str = "LG";
 const TAG_FIELD_DIGITS: usize = 13;
+const CREDITOR_ACCOUNT_BYTES: usize = 22;
 /// Set in the `run_id` of a body that reuses the id of the transfer with its sequence number.
 pub(crate) const CONFLICTING_RUN_BIT: u64 = 1 << 48;
 
@@ -24,12 +24,16 @@ pub(crate) struct TransferTag {
 
 impl TransferTag {
     fn format_account(self) -> String {
-        format!(
-            "{TAG_PREFIX}{:0width$x}{:0width$x}",
-            self.run_id,
-            self.sequence,
-            width = TAG_FIELD_DIGITS
-        )
+        let mut account = String::with_capacity(TAG_PREFIX.len() + 2 * TAG_FIELD_DIGITS);
+        account.push_str(TAG_PREFIX);
+        // `format!` would be the largest cost of a generated body.
+        for field in [self.run_id, self.sequence] {
+            let digits = (0..TAG_FIELD_DIGITS)
+                .rev()
+                .map(|index| field >> (4 * index) & 15);
+            account.extend(digits.map(|digit| char::from(b"0123456789abcdef"[digit as usize])));
+        }
+        account
     }
 
     /// Returns the tag of a generated transfer, or `None` for any other transfer.
@@ -59,37 +63,22 @@ pub(crate) struct Arrival {
     pub offset_us: u64,
 }
 
-/// What a bank passes to its client.
-pub(crate) enum Submission {
-    Signed(Transfer),
-    /// The client signs it, in a bundle.
-    Unsigned(TransferBody, SecretKey),
+/// Returns `length` random characters, each one of the `count` from `first` on. `count` is a power of two.
+fn generate_text(rng: &mut impl Rng, length: usize, first: u8, count: u8) -> String {
+    let mut bytes = vec![0; length];
+    rng.fill_bytes(&mut bytes);
+    bytes
+        .iter_mut()
+        .for_each(|byte| *byte = first + (*byte & (count - 1)));
+    String::from_utf8(bytes).expect("the characters are ASCII")
 }
 
-impl Submission {
-    pub fn to_body(&self) -> TransferBody {
-        match self {
-            Self::Signed(transfer) => transfer.as_ref().to_body(),
-            Self::Unsigned(body, _) => body.clone(),
-        }
-    }
-}
-
-/// The bodies of one arrival.
-pub(crate) struct GeneratedTransfer {
-    pub arrival: Arrival,
-    pub transfer: Submission,
-    /// Another body with the same id.
-    pub conflicting: Option<Submission>,
-}
-
-/// Builds the transfer of `arrival`. It depends only on its arguments.
-pub(crate) fn build_transfer(
+/// Builds the body of `arrival`, and for some arrivals another body with the same id. They depend
+/// only on the arguments, so a bank builds them again instead of keeping them.
+pub(crate) fn build_bodies(
     plan: &LoadPlan,
-    network_id: &Hash,
-    secret_key: &SecretKey,
     arrival: Arrival,
-) -> Result<GeneratedTransfer> {
+) -> (TransferBody, Option<TransferBody>) {
     let Arrival {
         bank,
         sequence,
@@ -118,12 +107,8 @@ pub(crate) fn build_transfer(
             sequence,
         }
         .format_account(),
-        creditor_account: format!("DE{:020}", rng.random::<u64>()),
-        remittance: (&mut rng)
-            .sample_iter(rand::distr::Alphanumeric)
-            .take(remittance_bytes)
-            .map(char::from)
-            .collect(),
+        creditor_account: generate_text(&mut rng, CREDITOR_ACCOUNT_BYTES, b'0', 8),
+        remittance: generate_text(&mut rng, remittance_bytes, b'A', 16),
     };
     let conflicting = rng
         .random_bool(plan.workload.conflict_percent / 100.0)
@@ -136,19 +121,13 @@ pub(crate) fn build_transfer(
             .format_account(),
             ..body.clone()
         });
-    let build_submission = |body: TransferBody| match plan.workload.signing {
-        Signing::Single => body.sign(network_id, secret_key).map(Submission::Signed),
-        Signing::Bundle => Ok(Submission::Unsigned(body, secret_key.clone())),
-    };
-    Ok(GeneratedTransfer {
-        arrival,
-        transfer: build_submission(body)?,
-        conflicting: conflicting.map(build_submission).transpose()?,
-    })
+    (body, conflicting)
 }
 
 #[cfg(test)]
 mod tests {
+    use delmora_types::Transfer;
+
     use super::super::plan::{MAX_TRANSFER_BYTES, TransferSizes, Workload};
     use super::*;
 
@@ -170,17 +149,10 @@ mod tests {
             sequence: 77,
             offset_us: 5000,
         };
-        build_transfer(
-            &plan,
-            &Hash([1; 32]),
-            &SecretKey::from_seed([2; 32]),
-            arrival,
-        )
-        .unwrap()
-        .transfer
-        .to_body()
-        .with_signature(delmora_types::Signature([0; 64]))
-        .unwrap()
+        build_bodies(&plan, arrival)
+            .0
+            .with_signature(delmora_types::Signature([0; 64]))
+            .unwrap()
     }
 
     #[test]
