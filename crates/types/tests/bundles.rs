@@ -34,9 +34,6 @@ fn assert_round_trips(transfers: &[Transfer]) {
         Transfer::decode_all(batch.as_bytes().clone()).unwrap(),
         transfers
     );
-    let mut list = Vec::new();
-    Transfer::write_list(transfers, &mut list).unwrap();
-    assert_eq!(Transfer::read_list(&mut &list[..]).unwrap(), transfers);
     let mut byte_count = 0;
     for (index, (transfer, view)) in transfers.iter().zip(batch.iter()).enumerate() {
         byte_count += transfer.get_appended_size(transfers[..index].last());

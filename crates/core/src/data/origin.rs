@@ -1,46 +1,42 @@
-//! This validator's own transfers (D2): logged, sealed within its credit, and kept until a finalized
-//! block decides them.
+//! This validator as an origin (D2): it logs the runs of its [`Backlog`], has them sealed within its credit,
+//! and offers each batch until a finalized block holds it.
 
 mod outcomes;
-mod restored;
 mod sealing;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::sync::Arc;
 
-use delmora_types::{Configuration, MemberId, Slot, Transfer, TransferRef, find_invalid};
+use delmora_mempool::{Backlog, RestoredTransfers, Run};
+use delmora_types::{Configuration, Slot, find_invalid};
 
-pub(crate) use self::restored::RestoredTransfers;
-use super::backlog::{Backlog, Queued, compute_max_start_ms, get_valid_range_ms};
-use super::credit::CREDIT_BLOCKS;
+use super::credit::{CREDIT_BLOCKS, to_undelayed_bytes};
 use super::records::Records;
-use super::repeats::Repeats;
 use super::seal_clock::SealClock;
 use crate::context::Context;
 use crate::message::BatchOffer;
 use crate::outbox::Outbox;
-use crate::{Action, Committee, Record};
+use crate::{Committee, Record};
 
-/// The largest [`Record::Submitted`].
+/// The largest [`Record::Submitted`]. It exceeds the largest run.
 const MAX_RECORD_BYTES: usize = 1 << 20;
 
-/// Logs `transfers` in records of at most [`MAX_RECORD_BYTES`].
-fn log_transfers(outbox: &mut Outbox, retain_through: Slot, transfers: &[Transfer]) {
-    // 16 bytes cover the length prefixes.
-    let max_transfer_bytes = transfers
-        .iter()
-        .map(|item| item.as_bytes().len() + 16)
-        .max();
-    for chunk in transfers.chunks(MAX_RECORD_BYTES / max_transfer_bytes.unwrap_or(1)) {
-        outbox.log_record(retain_through, Record::Submitted(chunk.to_vec()));
+/// Logs `runs` in records of at most [`MAX_RECORD_BYTES`].
+fn log_runs(outbox: &mut Outbox, retain_through: Slot, mut runs: &[Run]) {
+    while !runs.is_empty() {
+        // Each transfer has at most one length prefix.
+        let sizes = (runs.iter()).map(|run| run.as_bytes().len() + 4 * run.get_transfer_count());
+        let totals = sizes.scan(16, |total_bytes, byte_count| {
+            *total_bytes += byte_count;
+            (*total_bytes <= MAX_RECORD_BYTES).then_some(())
+        });
+        let (first, rest) = runs.split_at(totals.count().max(1));
+        outbox.log_record(retain_through, Record::Submitted(first.to_vec()));
+        runs = rest;
     }
 }
 
 struct Sealed {
     offer: BatchOffer,
-    /// Its transfers that no block has decided.
-    transfers: Vec<Queued>,
     /// The monotonic time from which a block should hold it, or `None` if it is to be sent again.
     sent_ms: Option<u64>,
     resend_count: u32,
@@ -50,119 +46,38 @@ struct Sealed {
 
 pub(crate) struct Origin {
     pub records: Records,
-    /// Every transfer here is valid under this configuration, which is or was in force.
+    /// Every transfer of `backlog` is valid under this configuration, which is or was in force.
     committee: Arc<Committee>,
     /// Until this slot is finalized, that is not known of the transfers from the WAL.
     restored_through: Option<Slot>,
     backlog: Backlog,
-    repeats: Repeats,
     /// Oldest first.
     sealed: Vec<Sealed>,
     clock: SealClock,
     /// The finalized slot at the latest resend. The usual relays may be why the batch was lost.
     resent_at: Option<Slot>,
-    /// The pending size of each member's submitted and restored transfers, less what was released.
-    charged_bytes: BTreeMap<MemberId, usize>,
 }
 
 impl Origin {
     pub fn new(context: &Context) -> Self {
+        let committee = context.get_committee(context.chain.get_finalized().next());
+        let credit_bytes = CREDIT_BLOCKS * context.get_parameters().max_block_bytes;
         Self {
             records: Records::default(),
-            committee: context
-                .get_committee(context.chain.get_finalized().next())
-                .clone(),
+            committee: committee.clone(),
             restored_through: None,
-            backlog: Backlog::new(CREDIT_BLOCKS * context.get_parameters().max_block_bytes),
-            repeats: Repeats::default(),
+            backlog: Backlog::new(committee, to_undelayed_bytes(credit_bytes)),
             sealed: Vec::new(),
             clock: SealClock::default(),
             resent_at: None,
-            charged_bytes: BTreeMap::new(),
         }
-    }
-
-    fn visit_transfers(&mut self, mut visit: impl FnMut(&mut Queued)) {
-        let sealed = self.sealed.iter_mut();
-        (sealed.flat_map(|sealed| &mut sealed.transfers)).for_each(&mut visit);
-        self.repeats.visit_transfers(&mut visit);
-        self.backlog.visit_transfers(visit);
-    }
-
-    /// Drops the transfers for which `is_retained` is false. It visits them in any order.
-    fn retain_transfers(&mut self, mut is_retained: impl FnMut(&Queued) -> bool) {
-        for sealed in &mut self.sealed {
-            sealed.transfers.retain(&mut is_retained);
-        }
-        self.repeats.retain_transfers(&mut is_retained);
-        self.backlog.retain_transfers(is_retained);
-    }
-
-    /// Drops the transfers that are expired or far from valid, and releases the quota of all that this
-    /// origin no longer holds. Nothing else releases it, so the driver's quota bounds the backlog.
-    pub fn release_quota(&mut self, context: &Context, outbox: &mut Outbox) {
-        let next_start_ms = context.chain.state.get_next_start_ms();
-        let now_ms = context.get_clock_ms().max(next_start_ms);
-        let max_start_ms = compute_max_start_ms(now_ms, self.committee.get_parameters());
-        let mut held_bytes = BTreeMap::<_, usize>::new();
-        self.retain_transfers(|queued| {
-            let is_held =
-                *queued.valid_ms.end() >= next_start_ms && *queued.valid_ms.start() <= max_start_ms;
-            if is_held {
-                *held_bytes.entry(queued.get_member()).or_default() +=
-                    queued.transfer.get_pending_size();
-            }
-            is_held
-        });
-        let mut released_bytes = mem::replace(&mut self.charged_bytes, held_bytes);
-        released_bytes.retain(|member, byte_count| {
-            *byte_count -= self.charged_bytes.get(member).unwrap_or(&0);
-            *byte_count > 0
-        });
-        if !released_bytes.is_empty() {
-            outbox.emit_action(Action::ReleaseQuota(released_bytes));
-        }
-    }
-
-    fn charge_quota(&mut self, transfers: &[Transfer]) {
-        for transfer in transfers {
-            let member = transfer.as_ref().get_debtor_member();
-            *self.charged_bytes.entry(member).or_default() += transfer.get_pending_size();
-        }
-    }
-
-    /// Drops the transfers that `find_dropped` selects by index.
-    fn drop_transfers(&mut self, find_dropped: impl FnOnce(&[TransferRef<'_>]) -> Vec<usize>) {
-        let mut held = Vec::new();
-        self.visit_transfers(|queued| held.push((queued.id, queued.transfer.clone())));
-        let transfers: Vec<_> = held.iter().map(|(_, transfer)| transfer.as_ref()).collect();
-        let ids: BTreeSet<_> = find_dropped(&transfers)
-            .into_iter()
-            .map(|index| held[index].0)
-            .collect();
-        self.retain_transfers(|queued| !ids.contains(&queued.id));
     }
 
     /// S2: drops the transfers that are not valid under `configuration`, which has come into force.
     pub fn apply_configuration(&mut self, context: &Context, configuration: &Configuration) {
-        if configuration.get_number() <= self.committee.get_number() {
-            return;
-        }
-        let previous = mem::replace(
-            &mut self.committee,
-            context.membership.create_committee(configuration),
-        );
-        // Protocol version 4 confines a dated id to its range.
-        self.visit_transfers(|queued| {
-            queued.valid_ms = get_valid_range_ms(queued.transfer.as_ref(), configuration);
-        });
-        if self.restored_through.is_none() && previous.get_members() != configuration.get_members()
-        {
-            self.drop_transfers(|transfers| {
-                (0..transfers.len())
-                    .filter(|index| !configuration.accepts_transfer(transfers[*index], &previous))
-                    .collect()
-            });
+        if configuration.get_number() > self.committee.get_number() {
+            self.committee = context.membership.create_committee(configuration);
+            (self.backlog).apply_configuration(configuration, self.restored_through.is_none());
         }
     }
 
@@ -175,53 +90,43 @@ impl Origin {
             .is_some()
             && self.committee.get_number() > 0
         {
-            let verifier = self.committee.verifier.clone();
-            self.drop_transfers(|transfers| {
+            let verifier = &self.committee.verifier;
+            self.backlog.drop_invalid(|transfers| {
                 find_invalid(transfers, |transfers| verifier.verify_batch(&[], transfers))
             });
         }
         self.restored_through.is_none()
     }
 
-    /// Logs and queues transfers that were verified under `configuration`.
-    pub fn submit_transfers(
+    /// Logs and queues runs that were verified under `configuration`.
+    pub fn submit_runs(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        mut transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         configuration: &Configuration,
     ) {
-        self.charge_quota(&transfers);
         self.apply_configuration(context, configuration);
-        transfers.retain(|transfer| {
-            self.committee
-                .accepts_transfer(transfer.as_ref(), configuration)
-        });
-        let retain_through = context.get_retention_slot();
-        for transfer in &transfers {
-            let queued = Queued::new(context, transfer.clone(), &self.committee, retain_through);
-            self.backlog.push_transfer(queued, false);
-        }
-        log_transfers(outbox, retain_through, &transfers);
+        let (now_ms, retain_through) = (context.now.monotonic_ms, context.get_retention_slot());
+        let push_run = |run| (self.backlog).push_run(run, configuration, now_ms, retain_through);
+        let runs = Vec::from_iter(runs.into_iter().filter_map(push_run));
+        log_runs(outbox, retain_through, &runs);
     }
 
-    /// Queues and returns the transfers of the WAL, whose signatures are verified once `restored_through` is
+    /// Queues and returns the runs of the WAL, whose signatures are verified once `restored_through` is
     /// finalized. They are logged again only before a prune, so a restart in a halt adds no copy.
-    pub fn restore_transfers(
+    pub fn restore_runs(
         &mut self,
         context: &Context,
         restored: RestoredTransfers,
         restored_through: Slot,
-    ) -> Vec<Transfer> {
-        let mut transfers = Vec::new();
-        for transfer in restored.into_sorted() {
-            let queued = Queued::new(context, transfer.clone(), &self.committee, Slot(0));
-            self.backlog.push_transfer(queued, false);
-            transfers.push(transfer);
+    ) -> Vec<Run> {
+        let (runs, now_ms) = (restored.into_runs(), context.now.monotonic_ms);
+        for run in &runs {
+            (self.backlog).push_run(run.clone(), &self.committee, now_ms, Slot(0));
         }
-        self.charge_quota(&transfers);
-        self.restored_through = (!transfers.is_empty()).then_some(restored_through);
-        transfers
+        self.restored_through = (!runs.is_empty()).then_some(restored_through);
+        runs
     }
 
     pub fn get_pending_bytes(&self) -> usize {
@@ -229,26 +134,27 @@ impl Origin {
             .sealed
             .iter()
             .map(|sealed| sealed.offer.batch.get_byte_size());
-        self.backlog.get_byte_count(false)
-            + self.backlog.get_byte_count(true)
-            + self.repeats.byte_count
-            + batch_sizes.sum::<usize>()
+        self.backlog.get_unsealed_bytes() + batch_sizes.sum::<usize>()
     }
 
     /// D10: looks for own transfers in another origin's `offer`.
     pub fn record_offer(&mut self, context: &Context, offer: &BatchOffer) {
-        (self.repeats).record_offer(&self.backlog, offer, context.get_clock_ms());
+        if offer.envelope.origin != context.own_index {
+            (self.backlog).record_offer(
+                offer.envelope.origin,
+                &offer.batch,
+                context.get_clock_ms(),
+            );
+        }
     }
 
     /// Logs again the pending transfers whose records a prune through `slot` may delete.
     pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
-        let (retain_through, mut transfers) = (context.get_retention_slot(), Vec::new());
-        self.visit_transfers(|queued| {
-            if queued.retained_through <= slot {
-                queued.retained_through = retain_through;
-                transfers.push(queued.transfer.clone());
-            }
-        });
-        log_transfers(outbox, retain_through, &transfers);
+        let retain_through = context.get_retention_slot();
+        log_runs(
+            outbox,
+            retain_through,
+            &self.backlog.renew_runs(slot, retain_through),
+        );
     }
 }
