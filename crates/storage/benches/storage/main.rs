@@ -3,6 +3,7 @@
 #[path = "../../tests/storage/chain.rs"]
 mod chain;
 mod ledger;
+mod peak;
 mod slow_disk;
 mod state_sync;
 mod wal;
@@ -29,6 +30,8 @@ struct Arguments {
 enum Command {
     /// Sync latency and CPU of many processes that write the reference load to one disk.
     Wal(wal::Arguments),
+    /// Memory, local disk, delays and CPU of one ledger at 40 MB a second, with eviction.
+    Peak(peak::Arguments),
     /// CPU per transfer, index size, memory and restart time of one ledger.
     Ledger(ledger::Arguments),
     /// Delays of the WAL behind background I/O, on disks with little spare bandwidth.
@@ -49,9 +52,10 @@ fn get_percentile_ms(durations: &mut [Duration], percent: usize) -> f64 {
 fn main() {
     match Arguments::parse().command {
         Some(Command::Wal(arguments)) => wal::run_benchmark(&arguments),
+        Some(Command::Peak(arguments)) => peak::run_benchmark(&arguments),
         Some(Command::Ledger(arguments)) => ledger::run_benchmark(&arguments),
         Some(Command::SlowDisk(arguments)) => slow_disk::run_benchmark(&arguments),
         Some(Command::StateSync(arguments)) => state_sync::run_benchmark(&arguments),
-        None => println!("choose a benchmark: wal, ledger, slow-disk or state-sync"),
+        None => println!("choose a benchmark: wal, peak, ledger, slow-disk or state-sync"),
     }
 }

@@ -26,9 +26,11 @@ fn convert_to_ms(time: u32) -> f64 {
 }
 
 /// The times of one transfer, since the start of the load.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct TransferTiming {
     arrival_ms: u32,
+    /// Whether the arrival is nearer to the next millisecond.
+    is_in_second_half: bool,
     /// Its first receipt or conflict. Several clients may answer for one transfer.
     completion_ms: u32,
     /// Its first proved expiry.
@@ -43,6 +45,7 @@ impl TransferTiming {
     ) -> Vec<Self> {
         let mut timings = Vec::from_iter(arrivals_us.map(|arrival_us| Self {
             arrival_ms: (arrival_us / 1000) as u32,
+            is_in_second_half: arrival_us % 1000 > 500,
             completion_ms: UNFINISHED,
             expiry_ms: UNFINISHED,
         }));
@@ -66,7 +69,7 @@ impl TransferTiming {
     fn get_latency_ms(self, time_ms: u32) -> u32 {
         match time_ms {
             UNFINISHED => UNFINISHED,
-            time_ms => time_ms - self.arrival_ms,
+            time_ms => (time_ms - self.arrival_ms).saturating_sub(self.is_in_second_half.into()),
         }
     }
 }
@@ -217,12 +220,15 @@ impl LatencyTable {
             .filter(|completion| completion.verdict == Verdict::Refused)
             .map(|completion| u64::from(completion.transfer_count))
             .sum::<u64>();
-        let get_times =
-            |timing: &TransferTiming| (timing.arrival_ms, timing.completion_ms, timing.expiry_ms);
         let timings = TransferTiming::list_timings(arrivals_us, completions);
-        for equal in timings.chunk_by(|first, second| get_times(first) == get_times(second)) {
+        for equal in timings.chunk_by(|first, second| first == second) {
             let (timing, count) = (equal[0], equal.len() as u32);
-            let (arrival_ms, completion_ms, expiry_ms) = get_times(&timing);
+            let TransferTiming {
+                arrival_ms,
+                completion_ms,
+                expiry_ms,
+                ..
+            } = timing;
             let arrival = get_or_extend(&mut self.milliseconds, arrival_ms as usize);
             arrival.arrival_count += count;
             arrival.last_completion_ms = arrival.last_completion_ms.max(completion_ms);
