@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
+use delmora_types::api::{BlockSummary, Health, SlotTrace, StatementPage, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
@@ -126,7 +126,7 @@ pub trait ChainReader: Send + Sync + 'static {
     fn has_quorum(&self, checkpoint: &Checkpoint) -> bool;
 }
 
-/// The condition of the process. No method blocks.
+/// The condition of the process. Only the methods `read_*` may block.
 pub trait HealthReporter: Send + Sync + 'static {
     /// Returns the body of `GET /v1/status`.
     fn get_status(&self) -> Status;
@@ -143,6 +143,11 @@ pub trait HealthReporter: Send + Sync + 'static {
     /// Returns the `health` of `GET /v1/status`.
     fn get_health(&self) -> Health {
         Health::default()
+    }
+
+    /// Reads what this process or an earlier one observed of `slot`.
+    fn read_slot_trace(&self, _slot: Slot) -> Option<SlotTrace> {
+        None
     }
 
     /// Returns all metrics in the OpenMetrics text format.

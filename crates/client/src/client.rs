@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{StatementRange, Status};
+use delmora_types::api::{SlotTrace, StatementRange, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, SlotProof,
@@ -11,7 +11,7 @@ use delmora_types::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
-use crate::connection::apply_timeout;
+use crate::connection::{Connection, apply_timeout};
 use crate::error::RequestError;
 use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
 use crate::identity::{Caller, Identity, Selection, Submissions};
@@ -417,19 +417,36 @@ impl Client {
 
     /// Returns what one validator states about itself, unverified and without failover.
     pub async fn get_status(&self, validator: ValidatorIndex) -> Result<Status, Error> {
-        let connection = self
-            .pool
-            .connections
-            .iter()
-            .find(|connection| connection.validator == validator);
-        let connection = connection
+        self.ask_validator(validator, Connection::get_status).await
+    }
+
+    /// Like [`Self::get_status`], with `peers` and `health`.
+    pub async fn get_full_status(&self, validator: ValidatorIndex) -> Result<Status, Error> {
+        let request = async |connection: &Connection| connection.get_json("/v1/status").await;
+        self.ask_validator(validator, request).await
+    }
+
+    /// Returns what one validator observed of `slot`, unverified. It needs the role auditor or operator.
+    pub async fn get_slot_trace(
+        &self,
+        validator: ValidatorIndex,
+        slot: Slot,
+    ) -> Result<SlotTrace, Error> {
+        let path = format!("/v1/slots/{slot}/trace");
+        let request = async |connection: &Connection| connection.get_json(&path).await;
+        self.ask_validator(validator, request).await
+    }
+
+    async fn ask_validator<T>(
+        &self,
+        validator: ValidatorIndex,
+        request: impl AsyncFnOnce(&Connection) -> Result<T, RequestError>,
+    ) -> Result<T, Error> {
+        let connection = (self.pool.connections.iter())
+            .find(|connection| connection.validator == validator)
             .ok_or_else(|| Error::Config(format!("validator {validator} is not in endpoints")))?;
-        let result = apply_timeout(
-            self.pool.scale_timeout(REQUEST_TIMEOUT),
-            connection.get_status(),
-        )
-        .await;
-        result.map_err(|error| Error::Unavailable {
+        let timeout = self.pool.scale_timeout(REQUEST_TIMEOUT);
+        (apply_timeout(timeout, request(connection)).await).map_err(|error| Error::Unavailable {
             last_failure: error.to_string(),
         })
     }

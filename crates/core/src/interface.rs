@@ -170,6 +170,8 @@ pub enum Action {
     PublishCheckpoint(Checkpoint),
     ObserveStage {
         stage: Stage,
+        /// The slot of a `SlotStartTo*` stage.
+        slot: Option<Slot>,
         duration_ms: u64,
     },
 }

@@ -64,7 +64,11 @@ impl Outbox {
     }
 
     pub fn observe_stage(&mut self, stage: Stage, duration_ms: u64) {
-        self.emit_action(Action::ObserveStage { stage, duration_ms });
+        self.emit_action(Action::ObserveStage {
+            stage,
+            slot: None,
+            duration_ms,
+        });
     }
 
     /// D9. `cause` must be something that no honest validator does.

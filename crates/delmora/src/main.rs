@@ -6,6 +6,7 @@
 mod allocator;
 mod banking;
 mod configuration;
+mod diagnostics;
 mod genesis;
 mod init;
 mod keygen;
@@ -51,6 +52,10 @@ enum Command {
     /// Use it only when more than f validators lost their disks, and read the runbook in
     /// docs/operations.md first: it can fork the chain.
     OverrideSigningFloor(operator_request::OverrideArguments),
+    /// Shows every validator's finalized slot, release and readiness. It exits with 1 unless all are ready.
+    Status(diagnostics::StatusArguments),
+    /// Shows a slot's deciding view, failed leaders, missing voters and stage times.
+    Slot(diagnostics::SlotArguments),
     /// Submits transfers and looks them up.
     #[command(subcommand)]
     Transfer(banking::transfer::Command),
@@ -117,6 +122,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Validator(arguments) => validator::run_command(arguments),
         Command::OverrideSigningFloor(arguments) => operator_request::run_override(arguments),
         Command::Resume(arguments) => operator_request::run_resume(arguments),
+        Command::Status(arguments) => diagnostics::run_status(arguments),
+        Command::Slot(arguments) => diagnostics::run_slot(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),
         Command::Statement(arguments) => banking::statement::run_command(arguments),
         Command::Blocks(arguments) => banking::blocks::run_command(arguments),

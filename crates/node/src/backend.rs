@@ -6,7 +6,9 @@ use std::sync::Arc;
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_core::Input;
 use delmora_persistence::find_check_scope;
-use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
+use delmora_types::api::{
+    BlockSummary, Health, PeerStatus, SlotTrace, StatementPage, Status, ValidatorState,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
@@ -19,6 +21,7 @@ use prometheus_client::encoding::text;
 use prometheus_client::registry::Registry;
 use tokio::sync::oneshot;
 
+use crate::diagnostics::TraceFile;
 use crate::health;
 use crate::inbox::{Command, Inbox};
 use crate::state::SharedState;
@@ -26,6 +29,7 @@ use crate::state::SharedState;
 pub(crate) struct RuntimeBackend {
     pub state: Arc<SharedState>,
     pub inbox: Inbox,
+    pub trace_file: TraceFile,
     /// The API adds its own metrics after it is constructed with this backend.
     pub registry: RwLock<Registry>,
 }
@@ -119,6 +123,10 @@ impl ChainReader for RuntimeBackend {
 }
 
 impl HealthReporter for RuntimeBackend {
+    fn read_slot_trace(&self, slot: Slot) -> Option<SlotTrace> {
+        self.trace_file.read_trace(slot)
+    }
+
     fn get_status(&self) -> Status {
         let state = &self.state;
         let link = state.tip.lock().link;

@@ -14,6 +14,7 @@ use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
+use crate::diagnostics::TraceCollector;
 use crate::health::{describe_retirement, has_duplicate_key, is_disk_failing};
 use crate::history::HistoryServer;
 use crate::inbox::Command;
@@ -43,6 +44,7 @@ pub(crate) struct Sinks {
     pub repair: Sender<Restoration>,
     pub history: HistoryServer,
     pub api: Api,
+    pub traces: TraceCollector,
 }
 
 pub(crate) struct ConsensusLoop {
@@ -188,7 +190,7 @@ impl ConsensusLoop {
 
     /// Returns the message to send, if `action` has one.
     fn perform_action(&mut self, action: Action) -> Option<Outgoing> {
-        let sinks = &self.sinks;
+        let sinks = &mut self.sinks;
         match action {
             Action::Send {
                 recipients,
@@ -215,6 +217,8 @@ impl ConsensusLoop {
             Action::RunJob(job) => sinks.jobs.submit_job(job),
             // The ledger thread exits first only if its disk fails during shutdown.
             Action::Finalize { block, is_logged } => {
+                let leaders = self.replica.get_leaders(block.certificate.slot);
+                sinks.traces.record_decision(&block, leaders);
                 drop(sinks.ledger.send(LedgerTask::Finalize { block, is_logged }));
             }
             Action::InstallState(verified) => {
@@ -252,7 +256,14 @@ impl ConsensusLoop {
                 let finalized = self.state.get_finalized_slot();
                 (self.state.checkpoint.lock()).insert_checkpoint(checkpoint, finalized)
             }
-            Action::ObserveStage { stage, duration_ms } => {
+            Action::ObserveStage {
+                stage,
+                slot,
+                duration_ms,
+            } => {
+                if let Some(slot) = slot {
+                    sinks.traces.record_stage(slot, stage, duration_ms);
+                }
                 self.state
                     .metrics
                     .observe_stage(stage.into(), Duration::from_millis(duration_ms));

@@ -16,6 +16,7 @@ mod clock;
 mod config;
 mod consensus;
 mod copy_detection;
+mod diagnostics;
 mod disk_health;
 mod error;
 mod health;

@@ -16,6 +16,7 @@ use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
 use crate::consensus::{ConsensusLoop, Sinks, build_topology};
 use crate::copy_detection::{mark_copied_wal, renew_origin};
+use crate::diagnostics::{TraceFile, start_diagnostics};
 use crate::history::HistoryServer;
 use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
@@ -126,6 +127,7 @@ impl Validator {
         let backend = Arc::new(RuntimeBackend {
             state: Arc::clone(&state),
             inbox: inbox.clone(),
+            trace_file: TraceFile::new(&config.data_dir),
             registry: RwLock::new(build_registry(&state, network.get_handle())),
         });
         let api = Api::new(
@@ -155,6 +157,7 @@ impl Validator {
             repair: start_repair(&mut threads, Arc::clone(&state), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,
             api: api.clone(),
+            traces: start_diagnostics(&mut threads, &state, TraceFile::new(&config.data_dir))?,
         };
         let consensus = ConsensusLoop::new(replica, clock, sinks, Arc::clone(&state));
         threads.spawn_thread("consensus", move || consensus.run_loop(&commands))?;

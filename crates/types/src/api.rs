@@ -7,6 +7,7 @@ mod request;
 mod result;
 mod result_encoding;
 mod seal_schedule;
+mod slot_trace;
 mod statement;
 mod statement_verifier;
 mod status;
@@ -22,6 +23,7 @@ pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use result_encoding::PartialResponse;
 pub use seal_schedule::SealSchedule;
+pub use slot_trace::SlotTrace;
 pub use statement::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
 };

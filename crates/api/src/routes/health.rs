@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State as Shared;
+use axum::extract::{Path, State as Shared};
 use axum::response::{IntoResponse, Response};
 use delmora_types::Genesis;
-use delmora_types::api::Status;
+use delmora_types::api::{SlotTrace, Status};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::extract::Query;
+use super::extract::{Context, Query, parse_slot};
 use super::flow_headers::insert_flow_headers;
 use super::response_body::build_response;
 use crate::error::ApiError;
+use crate::isolation::scheduler::WorkClass;
 use crate::state::State;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -41,11 +42,33 @@ pub(super) async fn get_status(
         status.peers.clear();
     } else {
         let health = status.health.insert(state.health.get_health());
+        health.unready_reason = state.health.get_unready_reason();
         health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);
     }
     let mut response = Json(status).into_response();
     insert_flow_headers(&state, response.headers_mut());
     response
+}
+
+/// Get this validator's observations of a recent slot
+#[utoipa::path(
+    get,
+    path = "/v1/slots/{slot}/trace",
+    params(("slot" = u64, Path, description = "A finalized slot of the last 172,800")),
+    responses((status = OK, description = "The trace", content((SlotTrace = "application/json")))),
+)]
+pub(super) async fn get_slot_trace(
+    context: Context,
+    Path(slot): Path<String>,
+) -> Result<Json<SlotTrace>, ApiError> {
+    let (health, slot) = (context.state.health.clone(), parse_slot(&slot)?);
+    let job = move || health.read_slot_trace(slot);
+    let trace = context.caller.run_job(WorkClass::Query, job).await?;
+    trace.map(Json).ok_or_else(|| {
+        let detail =
+            format!("no trace of slot {slot}: it is not finalized, is too old, or was skipped");
+        ApiError::not_found("slot", detail)
+    })
 }
 
 /// Get the genesis

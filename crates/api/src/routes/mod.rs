@@ -49,6 +49,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AnyRole, routes!(blocks::find_slot)),
         (AnyRole, routes!(usage::get_identity_usage)),
         (AnyRole, routes!(health::get_status)),
+        (AuditorOrOperator, routes!(health::get_slot_trace)),
         (AnyRole, routes!(health::get_genesis)),
         (AnyRole, routes!(configuration::get_configuration)),
         (AnyRole, routes!(configuration::list_proofs)),

@@ -34,6 +34,7 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/blocks?to=1", "a*"),
     ("GET /v1/block-summaries?to=1", "ao*"),
     ("GET /v1/slots/{slot}/proof", ANY_ROLE),
+    ("GET /v1/slots/{slot}/trace", "ao*"),
     ("GET /v1/checkpoints/{slot}", ANY_ROLE),
     ("GET /v1/slots?timestamp_ms=0", ANY_ROLE),
     ("GET /v1/identity-usage?member=0", "mMao*"),

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_execution::MemoryLedger;
-use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
+use delmora_types::api::{
+    PeerStatus, SlotTrace, StatementPage, StatementSlot, Status, ValidatorState,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord};
@@ -262,6 +264,13 @@ impl ChainReader for MemoryBackend {
 }
 
 impl HealthReporter for MemoryBackend {
+    fn read_slot_trace(&self, slot: Slot) -> Option<SlotTrace> {
+        Some(SlotTrace {
+            slot,
+            ..SlotTrace::default()
+        })
+    }
+
     fn get_status(&self) -> Status {
         let ledger = self.ledger.lock();
         let tip = ledger.blocks.last().map(|block| block.link);

@@ -6,6 +6,7 @@ mod cold_store;
 mod configuration;
 mod deployment;
 mod devnet;
+mod diagnostics;
 mod flood;
 mod full_disk;
 mod host_faults;

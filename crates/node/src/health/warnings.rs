@@ -111,6 +111,8 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
     unresponsive.sort_unstable();
     Health {
         max_finality_ms: None,
+        unready_reason: None,
+        release: Some(env!("CARGO_PKG_VERSION").into()),
         time_ms: get_unix_time_ms(),
         network_slot: get_network_slot(configuration, &report),
         stall_ms: get_stall(state).as_millis() as u64,

@@ -17,6 +17,7 @@ const BLOCKED_TIME: Duration = Duration::from_millis(500);
 fn assert_lock_blocks_both_threads(state: &Arc<SharedState>) {
     let (inbox, commands) = Inbox::new();
     let backend = RuntimeBackend {
+        trace_file: TraceFile::new("unused".as_ref()),
         state: Arc::clone(state),
         inbox,
         registry: RwLock::default(),

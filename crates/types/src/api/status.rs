@@ -56,6 +56,12 @@ pub struct Health {
     pub duplicate_key: Vec<ValidatorIndex>,
     /// Conditions that need attention but leave this validator fit to serve.
     pub warnings: Vec<String>,
+    /// Why `/readyz` fails, apart from `catching_up`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unready_reason: Option<String>,
+    /// The version of this validator's binary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<String>,
 }
 
 /// What a validator knows about a peer.
