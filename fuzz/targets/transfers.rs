@@ -2,6 +2,7 @@
 #![no_main]
 
 use bytes::Bytes;
+use delmora_mempool::Run;
 use delmora_types::api::{LookupRequest, SubmitRequest};
 use delmora_types::{Batch, Transfer};
 
@@ -10,8 +11,19 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(request.encode(), input);
     }
     let bytes = Bytes::copy_from_slice(input);
-    let (mut rest, mut elements) = (bytes.clone(), Vec::new());
-    while SubmitRequest::decode_next(&mut rest, &mut elements).is_ok() {}
+    let (mut rest, mut elements) = (input, Vec::new());
+    while !rest.is_empty() {
+        match Run::decode_prefix(&mut rest) {
+            Ok(runs) => {
+                let transfers = runs.iter().flat_map(Run::iter);
+                elements.extend(transfers.map(|view| Ok(view.to_transfer())));
+            }
+            Err(error) => match SubmitRequest::skip_malformed(&mut rest, error) {
+                Ok(malformed) => elements.push(Err(malformed)),
+                Err(_) => break,
+            },
+        }
+    }
     for transfer in elements.iter().flatten() {
         let view = transfer.as_ref();
         // A bundle tag is never accepted as a single signature.

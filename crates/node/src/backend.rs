@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
 use delmora_core::Input;
+use delmora_mempool::Run;
 use delmora_persistence::find_check_scope;
 use delmora_types::api::{
     BlockSummary, Health, PeerStatus, SlotTrace, StatementPage, Status, ValidatorState,
@@ -13,8 +14,7 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer,
-    TransferKey,
+    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -93,6 +93,10 @@ impl ChainReader for RuntimeBackend {
 
     fn get_statement_period(&self) -> u64 {
         self.state.reader.get_statement_period()
+    }
+
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        Ok(self.state.reader.read_period_state(slot)?)
     }
 
     fn read_statement_head(
@@ -179,14 +183,14 @@ impl HealthReporter for RuntimeBackend {
 impl Submitter for RuntimeBackend {
     fn submit_transfers(
         &self,
-        transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         configuration: &Configuration,
         persisted: oneshot::Sender<()>,
     ) {
         let _order = self.state.submission_order.lock();
         self.inbox.send_command(Command::Submit {
             configuration: configuration.clone(),
-            transfers,
+            runs,
             persisted,
         });
     }

@@ -115,7 +115,7 @@ impl ConsensusLoop {
                         drop(permits);
                     }
                     Command::Submit {
-                        transfers,
+                        runs,
                         configuration,
                         persisted,
                     } => {
@@ -126,7 +126,7 @@ impl ConsensusLoop {
                             now,
                             Input::Submit {
                                 id,
-                                transfers,
+                                runs,
                                 configuration,
                             },
                         );
@@ -237,7 +237,6 @@ impl ConsensusLoop {
                     let _ = persisted.send(());
                 }
             }
-            Action::ReleaseQuota(byte_counts) => sinks.api.release_quota(byte_counts),
             Action::Speculate(block) => drop(sinks.ledger.send(LedgerTask::Speculate(block))),
             Action::PublishExecutionCertificate(certificate) => {
                 sinks.api.publish_execution_certificate(certificate)

@@ -6,8 +6,9 @@
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use delmora_core::{CheckScope, Input, Resume, ResumeRefusal};
+use delmora_mempool::Run;
 use delmora_network::Permit;
-use delmora_types::{Assertion, Configuration, SignatureSet, Transfer};
+use delmora_types::{Assertion, Configuration, SignatureSet};
 use tokio::sync::oneshot;
 
 /// One entry of the queue.
@@ -18,7 +19,7 @@ pub(crate) enum Command {
         permits: Vec<Permit>,
     },
     Submit {
-        transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         configuration: Configuration,
         persisted: oneshot::Sender<()>,
     },

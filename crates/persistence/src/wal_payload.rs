@@ -110,7 +110,7 @@ mod tests {
             wal_sequence: 11,
         };
         vec![
-            Record::Submitted(transfers),
+            Record::Submitted(delmora_mempool::Run::from_transfers(&transfers)),
             Record::Batch(batch, slot),
             Record::Manifest(manifest.clone()),
             Record::Proposal(Box::new(Proposal {

@@ -101,8 +101,6 @@ pub(crate) struct Process {
     pub is_ledger_retry_scheduled: bool,
     /// The last one that the replica published.
     pub checkpoint: Option<Checkpoint>,
-    /// The pending size of the submitted and restored transfers that the core has not released.
-    pub charged_bytes: usize,
 }
 
 /// What a process holds for its peers besides the replica.

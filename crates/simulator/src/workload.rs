@@ -2,7 +2,10 @@
 
 use delmora_core::Input;
 use delmora_execution::get_validity_ms;
-use delmora_types::{Header, MemberId, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
+use delmora_mempool::{Run, Selection};
+use delmora_types::{
+    Header, MemberId, Transfer, TransferBody, TransferRef, UnsignedBundle, ValidatorIndex,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -60,9 +63,10 @@ impl Simulation {
         }
     }
 
-    /// Returns the pending size of the transfers that `origin` got and has not released, or 0 if it is down.
+    /// Returns the pending size of the runs that `origin` got and still holds, or 0 if it is down.
     pub fn get_charged_bytes(&self, origin: ValidatorIndex) -> usize {
-        (self.get_process(origin)).map_or(0, |process| process.charged_bytes)
+        let table = &self.banks.apis[origin.to_usize()].table;
+        (self.get_process(origin)).map_or(0, |_| table.get_total_bytes())
     }
 
     /// Returns a signed transfer with a new key.
@@ -105,7 +109,18 @@ impl Simulation {
     }
 
     /// Submits `transfers` to `origin`, without the API's index lookup. Does nothing if it is down.
-    pub fn submit_transfers(&mut self, origin: ValidatorIndex, mut transfers: Vec<Transfer>) {
+    pub fn submit_transfers(&mut self, origin: ValidatorIndex, transfers: Vec<Transfer>) {
+        let (runs, api) = (
+            Run::from_transfers(&transfers),
+            &self.banks.apis[origin.to_usize()],
+        );
+        for run in &runs {
+            api.charge_run(&self.chain, run, Selection::default(), self.queue.now_ms);
+        }
+        self.submit_runs(origin, runs);
+    }
+
+    pub(crate) fn submit_runs(&mut self, origin: ValidatorIndex, mut runs: Vec<Run>) {
         if let Some(process) = self.get_process(origin) {
             let configuration = self
                 .chain
@@ -115,35 +130,33 @@ impl Simulation {
             if self.scenario.changes_configuration {
                 let committee = process.replica.get_membership().get_current().clone();
                 let verifier = self.keyring.verifier.bind_configuration(&configuration);
-                let is_refused = |transfer: &mut Transfer| {
-                    !committee.has_validator(origin)
-                        || !verifier.verify_batch(&[], &[transfer.as_ref()])
-                };
-                for transfer in transfers.extract_if(.., is_refused) {
-                    self.refund_transfer(origin.to_usize(), &transfer);
-                }
                 if !committee.has_validator(origin) {
                     return;
                 }
+                let extract_valid = |run: &Run| {
+                    let is_valid = |index| verifier.verify_batch(&[], &[run.get_transfer(index)]);
+                    let valid = run.select_all().filter(is_valid);
+                    (!valid.is_empty()).then(|| run.extract_selection(valid))
+                };
+                runs = runs.iter().filter_map(extract_valid).collect();
             }
-            self.get_running_process(origin.to_usize()).charged_bytes += transfers
-                .iter()
-                .map(Transfer::get_pending_size)
-                .sum::<usize>();
+            let transfers = Vec::from_iter(
+                runs.iter()
+                    .flat_map(Run::iter)
+                    .map(TransferRef::to_transfer),
+            );
             self.workload.next_id += 1;
             let id = self.workload.next_id;
             self.trace(format_args!(
                 "v{origin} submission id={id} transfer_count={}",
                 transfers.len()
             ));
-            self.workload
-                .unconfirmed
-                .insert(id, (origin, transfers.clone()));
+            self.workload.unconfirmed.insert(id, (origin, transfers));
             self.push_input(
                 origin.to_usize(),
                 Input::Submit {
                     id,
-                    transfers,
+                    runs,
                     configuration,
                 },
             );

@@ -4,9 +4,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use crate::error::ensure;
 use crate::merkle::{TreeKind, hash_batch_leaf};
+use crate::parallel::Workers;
 use crate::{Batch, Hash, Result, Slot, TransferRef, ValidatorIndex, codec};
 
 const HEADER_DOMAIN: &str = "delmora/v1/header";
@@ -207,6 +209,19 @@ impl Block {
         })
     }
 
+    /// Iterates over the batches, each with its part of `items`, which has one element for each transfer.
+    /// Nested loops over these are faster than one over [`Self::iter_transfers`].
+    pub fn iter_batch_items<'a, T>(
+        &'a self,
+        mut items: &'a [T],
+    ) -> impl Iterator<Item = (&'a Batch, &'a [T])> {
+        self.batches.iter().map(move |batch| {
+            batch.prefetch_bytes();
+            let part = items.split_off(..batch.get_transfer_count().min(items.len()));
+            (batch, part.unwrap_or_default())
+        })
+    }
+
     /// Iterates over SHA-256 of each body of [`Self::iter_transfers`].
     pub fn iter_body_hashes(&self) -> impl Iterator<Item = &Hash> {
         self.get_batches().iter().flat_map(Batch::get_body_hashes)
@@ -232,9 +247,22 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self::from_header(
-            Header::deserialize_reader(reader)?,
-            codec::read_list(reader)?,
-        )?)
+        let header = Header::deserialize_reader(reader)?;
+        let encodings = (0..codec::read_u32(reader)?).map(|_| {
+            let bytes = Bytes::from(codec::read_bytes(reader)?);
+            // A shorter one is invalid anyway, and would take more memory than its encoding.
+            ensure!(
+                bytes.len() >= size_of::<Bytes>(),
+                "batch",
+                "{} bytes hold no transfer or record",
+                bytes.len()
+            );
+            Ok(bytes)
+        });
+        let encodings = encodings.collect::<io::Result<Vec<_>>>()?;
+        let workers = Workers::for_bytes(encodings.iter().map(Bytes::len).sum());
+        let batches: Result<_> =
+            workers.map_items(&encodings, |bytes| Batch::decode(bytes.clone()));
+        Ok(Self::from_header(header, batches?)?)
     }
 }

@@ -4,11 +4,21 @@ use std::collections::BTreeMap;
 
 use delmora_types::MemberId;
 
-use super::credit::CREDIT_BLOCKS;
-use crate::fair_share::compute_share;
+/// Bulk bytes wait this many times longer, so at their full weight a member would stay bulk because it was bulk.
+const OVERDUE_BULK_DIVISOR: usize = 3;
 
-/// A steady member's usage is what it sends in two slots, which is this fraction of its credit.
-const CREDIT_DIVISOR: usize = CREDIT_BLOCKS / 2;
+/// Returns the max-min fair share of `limit` that one more party with an unlimited demand would get.
+pub fn compute_share(demands: impl Iterator<Item = usize>, mut limit: usize) -> usize {
+    let mut demands = Vec::from_iter(demands);
+    demands.sort_unstable_by(|left, right| right.cmp(left));
+    loop {
+        let share = limit / (demands.len() + 1);
+        match demands.pop_if(|demand| *demand < share) {
+            Some(demand) => limit -= demand,
+            None => return share,
+        }
+    }
+}
 
 #[derive(Default)]
 struct Usage {
@@ -18,7 +28,6 @@ struct Usage {
     overdue_bytes: usize,
 }
 
-#[derive(Default)]
 pub(super) struct MemberUsage {
     members: BTreeMap<MemberId, Usage>,
     /// What the members' usages and queued bytes share.
@@ -27,19 +36,26 @@ pub(super) struct MemberUsage {
 }
 
 impl MemberUsage {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self {
+            members: BTreeMap::new(),
+            limit_bytes,
+            share_bytes: limit_bytes,
+        }
+    }
+
     pub fn record_sealed(&mut self, member: MemberId, byte_count: usize) {
         self.members.entry(member).or_default().recent_bytes += byte_count;
     }
 
-    /// Bulk bytes wait longer, so at their full weight a member would stay bulk because it was bulk.
     pub fn record_overdue(&mut self, member: MemberId, byte_count: usize, is_bulk: bool) {
-        let divisor = if is_bulk { CREDIT_DIVISOR } else { 1 };
+        let divisor = if is_bulk { OVERDUE_BULK_DIVISOR } else { 1 };
         self.members.entry(member).or_default().overdue_bytes += byte_count / divisor;
     }
 
     /// Call it for each block, before recording what is overdue after it.
-    pub fn close_block(&mut self, credit_bytes: usize) {
-        self.limit_bytes = credit_bytes / CREDIT_DIVISOR;
+    pub fn close_block(&mut self, limit_bytes: usize) {
+        self.limit_bytes = limit_bytes;
         self.members.retain(|_, usage| {
             (usage.recent_bytes, usage.overdue_bytes) = (usage.recent_bytes / 2, 0);
             usage.recent_bytes > 0

@@ -1,0 +1,286 @@
+//! Finds the transfers that several batches of the pool hold, or that a recent block has decided (D10).
+//!
+//! Nearly every member's transfers come from one origin, which seals each once. So a member's bodies are
+//! indexed only while batches of several origins hold its transfers, or after a block skipped a duplicate.
+
+use std::mem;
+use std::ops::Range;
+
+use ahash::HashMap;
+use delmora_types::{Batch, MemberId, Outcome, ValidatorIndex};
+use smallvec::SmallVec;
+
+use crate::body_id::{BodyId, is_decisive, to_body_id};
+
+/// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.
+pub fn is_repetitive(batch: &Batch, repeat_count: usize) -> bool {
+    repeat_count * 8 > batch.get_transfer_count()
+}
+
+/// Names one batch of the index.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct HolderId(u32);
+
+/// The first origin that offered a batch. A fetched or restored batch has none.
+type Origin = Option<ValidatorIndex>;
+
+/// Consecutive transfers of one member in a batch.
+struct Segment {
+    member: MemberId,
+    indexes: Range<u32>,
+    is_indexed: bool,
+}
+
+impl Segment {
+    fn get_indexes(&self) -> Range<usize> {
+        self.indexes.start as usize..self.indexes.end as usize
+    }
+}
+
+struct Holder {
+    batch: Batch,
+    origin: Origin,
+    /// Sorted by member.
+    segments: Vec<Segment>,
+    /// Empty until a block holds the batch.
+    outcomes: Box<[Outcome]>,
+}
+
+impl Holder {
+    fn iter_members(&self) -> impl Iterator<Item = MemberId> {
+        (self.segments.chunk_by(|a, b| a.member == b.member)).map(|segments| segments[0].member)
+    }
+}
+
+#[derive(Default)]
+struct Member {
+    /// The number of batches with its transfers from each origin that has any.
+    origin_counts: SmallVec<[(Origin, u32); 2]>,
+    /// The batches whose transfers of this member are not indexed. It can list removed ones.
+    unindexed: SmallVec<[HolderId; 4]>,
+}
+
+struct Copies {
+    count: u32,
+    /// The first holder, until its list of repeats has this body.
+    unlisted_holder: Option<HolderId>,
+    /// A decisive outcome: the use of its id, if it had one.
+    outcome: Option<Outcome>,
+}
+
+/// The indexed bodies.
+#[derive(Default)]
+struct Bodies {
+    copies: HashMap<BodyId, Copies>,
+    /// The bodies of each batch that have or had another copy. Most batches have none.
+    repeats: HashMap<HolderId, Vec<BodyId>>,
+}
+
+impl Bodies {
+    fn insert_body(&mut self, holder: HolderId, id: BodyId) {
+        let copies = self.copies.entry(id).or_insert(Copies {
+            count: 0,
+            unlisted_holder: Some(holder),
+            outcome: None,
+        });
+        copies.count += 1;
+        if copies.count > 1 {
+            for holder in copies.unlisted_holder.take().into_iter().chain([holder]) {
+                self.repeats.entry(holder).or_default().push(id);
+            }
+        }
+    }
+
+    fn remove_body(&mut self, id: &BodyId) {
+        let copies = self.copies.get_mut(id).expect("the body is indexed");
+        copies.count -= 1;
+        if copies.count == 0 {
+            self.copies.remove(id);
+        }
+    }
+
+    /// Records the outcomes of the transfers at `indexes` of a block's batch, which is `holder` if the index has it.
+    fn record_outcomes(
+        &mut self,
+        holder: Option<HolderId>,
+        batch: &Batch,
+        outcomes: &[Outcome],
+        indexes: Range<usize>,
+    ) {
+        for index in indexes.filter(|index| is_decisive(outcomes[*index])) {
+            let id = to_body_id(&batch.get_body_hashes()[index]);
+            if let Some(copies) = self.copies.get_mut(&id) {
+                if !copies.outcome.is_some_and(Outcome::uses_id) {
+                    copies.outcome = Some(outcomes[index]);
+                }
+                let other = (copies.unlisted_holder).take_if(|other| Some(*other) != holder);
+                if let Some(other) = other {
+                    self.repeats.entry(other).or_default().push(id);
+                }
+            }
+        }
+    }
+}
+
+/// No output depends on the iteration order of its maps.
+#[derive(Default)]
+pub struct CopyIndex {
+    holders: HashMap<HolderId, Holder>,
+    members: HashMap<MemberId, Member>,
+    bodies: Bodies,
+    last_holder: HolderId,
+}
+
+impl CopyIndex {
+    pub fn insert_batch(&mut self, batch: &Batch, origin: Origin) -> HolderId {
+        self.last_holder.0 = self.last_holder.0.wrapping_add(1);
+        let id = self.last_holder;
+        let mut segments =
+            Vec::from_iter(batch.iter_member_ranges().map(|(member, range)| Segment {
+                member,
+                indexes: range.start as u32..range.end as u32,
+                is_indexed: false,
+            }));
+        segments.sort_by_key(|segment| segment.member);
+        let holder = Holder {
+            batch: batch.clone(),
+            origin,
+            segments,
+            outcomes: Box::default(),
+        };
+        let mut shared_members = Vec::new();
+        for member_id in holder.iter_members() {
+            let member = self.members.entry(member_id).or_default();
+            member.unindexed.push(id);
+            match (member.origin_counts.iter_mut()).find(|(other, _)| *other == origin) {
+                Some((_, count)) => *count += 1,
+                None => member.origin_counts.push((origin, 1)),
+            }
+            shared_members.extend((member.origin_counts.len() > 1).then_some(member_id));
+        }
+        self.holders.insert(id, holder);
+        (shared_members.into_iter()).for_each(|member| self.index_member(member));
+        id
+    }
+
+    pub fn remove_batch(&mut self, id: HolderId) {
+        let holder = self.holders.remove(&id).expect("the batch is in the index");
+        self.bodies.repeats.remove(&id);
+        for segment in holder.segments.iter().filter(|segment| segment.is_indexed) {
+            for body_hash in &holder.batch.get_body_hashes()[segment.get_indexes()] {
+                self.bodies.remove_body(&to_body_id(body_hash));
+            }
+        }
+        for member_id in holder.iter_members() {
+            let member = (self.members.get_mut(&member_id)).expect("a batch's member is listed");
+            member.origin_counts.retain(|(origin, count)| {
+                *count -= u32::from(*origin == holder.origin);
+                *count > 0
+            });
+            let batch_count: u32 = member.origin_counts.iter().map(|(_, count)| count).sum();
+            if batch_count == 0 {
+                self.members.remove(&member_id);
+            } else if member.unindexed.len() > 2 * batch_count as usize {
+                member.unindexed.retain(|id| self.holders.contains_key(id));
+            }
+        }
+    }
+
+    /// Indexes the bodies of `member` in the batches so far.
+    pub fn index_member(&mut self, member: MemberId) {
+        let unindexed =
+            (self.members.get_mut(&member)).map(|state| mem::take(&mut state.unindexed));
+        for id in unindexed.unwrap_or_default() {
+            let Some(Holder {
+                batch,
+                segments,
+                outcomes,
+                ..
+            }) = self.holders.get_mut(&id)
+            else {
+                continue;
+            };
+            let first = segments.partition_point(|segment| segment.member < member);
+            for segment in (segments[first..].iter_mut()).take_while(|item| item.member == member) {
+                segment.is_indexed = true;
+                for body_hash in &batch.get_body_hashes()[segment.get_indexes()] {
+                    self.bodies.insert_body(id, to_body_id(body_hash));
+                }
+                if !outcomes.is_empty() {
+                    (self.bodies).record_outcomes(Some(id), batch, outcomes, segment.get_indexes());
+                }
+            }
+        }
+    }
+
+    /// Keeps room for a quarter more.
+    pub fn release_spare_memory(&mut self) {
+        let copies = &mut self.bodies.copies;
+        copies.shrink_to(copies.len() * 5 / 4);
+        self.bodies.repeats.shrink_to_fit();
+        self.holders.shrink_to(2 * self.holders.len());
+        self.members.shrink_to(2 * self.members.len());
+    }
+
+    /// Records the outcomes of a block's batch. `holder` is that batch, if the index has it.
+    pub fn record_outcomes(
+        &mut self,
+        holder: Option<HolderId>,
+        batch: &Batch,
+        outcomes: &[Outcome],
+    ) {
+        if holder.is_none() || outcomes.contains(&Outcome::Duplicate) {
+            for (member, indexes) in batch.iter_member_ranges() {
+                if self.members.contains_key(&member)
+                    && (holder.is_none() || outcomes[indexes.clone()].contains(&Outcome::Duplicate))
+                {
+                    self.index_member(member);
+                    (self.bodies).record_outcomes(holder, batch, outcomes, indexes);
+                }
+            }
+        }
+        if let Some(state) = holder.and_then(|id| self.holders.get_mut(&id)) {
+            state.outcomes = outcomes.into();
+            for segment in state.segments.iter().filter(|segment| segment.is_indexed) {
+                (self.bodies).record_outcomes(holder, batch, outcomes, segment.get_indexes());
+            }
+        }
+    }
+
+    /// Iterates over the origins of the batches that hold transfers of `member`.
+    pub(crate) fn iter_origins(&self, member: MemberId) -> impl Iterator<Item = Origin> {
+        let member = self.members.get(&member).into_iter();
+        (member.flat_map(|member| &member.origin_counts)).map(|(origin, _)| *origin)
+    }
+
+    /// Returns whether any batch holds a transfer of `member`, and all such transfers are indexed.
+    pub(crate) fn is_member_indexed(&self, member: MemberId) -> bool {
+        (self.members.get(&member)).is_some_and(|member| member.unindexed.is_empty())
+    }
+
+    pub(crate) fn contains_body(&self, id: &BodyId) -> bool {
+        self.bodies.copies.contains_key(id)
+    }
+
+    /// Returns the decisive outcome of an indexed body, for as long as a batch holds it.
+    pub fn get_outcome(&self, id: &BodyId) -> Option<Outcome> {
+        self.bodies.copies.get(id)?.outcome
+    }
+
+    /// Counts the transfers of a batch that a block has decided through another batch.
+    pub fn count_decided(&self, holder: Option<HolderId>) -> usize {
+        let repeats = self.get_repeats(holder).iter();
+        repeats.filter(|id| self.get_outcome(id).is_some()).count()
+    }
+
+    /// Returns the transfers of a batch that have or had another copy.
+    pub fn get_repeats(&self, holder: Option<HolderId>) -> &[BodyId] {
+        let repeats = holder.and_then(|holder| self.bodies.repeats.get(&holder));
+        repeats.map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the number of indexed bodies.
+    pub fn get_body_count(&self) -> usize {
+        self.bodies.copies.len()
+    }
+}
