@@ -7,7 +7,9 @@ use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter
 use delmora_core::Input;
 use delmora_mempool::Run;
 use delmora_persistence::find_check_scope;
-use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
+use delmora_types::api::{
+    BlockSummary, Health, PeerStatus, SlotTrace, StatementPage, Status, ValidatorState,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
@@ -19,6 +21,7 @@ use prometheus_client::encoding::text;
 use prometheus_client::registry::Registry;
 use tokio::sync::oneshot;
 
+use crate::diagnostics::TraceFile;
 use crate::health;
 use crate::inbox::{Command, Inbox};
 use crate::state::SharedState;
@@ -26,6 +29,7 @@ use crate::state::SharedState;
 pub(crate) struct RuntimeBackend {
     pub state: Arc<SharedState>,
     pub inbox: Inbox,
+    pub trace_file: TraceFile,
     /// The API adds its own metrics after it is constructed with this backend.
     pub registry: RwLock<Registry>,
 }
@@ -91,6 +95,10 @@ impl ChainReader for RuntimeBackend {
         self.state.reader.get_statement_period()
     }
 
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        Ok(self.state.reader.read_period_state(slot)?)
+    }
+
     fn read_statement_head(
         &self,
         member: MemberId,
@@ -119,6 +127,10 @@ impl ChainReader for RuntimeBackend {
 }
 
 impl HealthReporter for RuntimeBackend {
+    fn read_slot_trace(&self, slot: Slot) -> Option<SlotTrace> {
+        self.trace_file.read_trace(slot)
+    }
+
     fn get_status(&self) -> Status {
         let state = &self.state;
         let link = state.tip.lock().link;

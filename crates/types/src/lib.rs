@@ -28,6 +28,7 @@ mod finalized_block;
 mod gap;
 mod genesis;
 pub mod governance;
+mod hash_groups;
 mod identity;
 mod identity_state;
 mod keys;
@@ -39,6 +40,7 @@ mod merkle;
 mod multiproof;
 pub mod mutation;
 mod outcomes;
+pub mod parallel;
 mod parameters;
 pub mod pem;
 mod primitives;
@@ -81,7 +83,7 @@ pub use gap::{Gap, GapContent};
 pub use genesis::Genesis;
 pub use identity::{
     IdKind, derive_batch_marker_id, derive_migrated_marker_id, derive_progress_marker_id,
-    derive_renewal_id, make_dated_id,
+    derive_renewal_id, derive_retry_id, make_dated_id,
 };
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
