@@ -8,6 +8,7 @@ mod result;
 mod result_encoding;
 mod seal_schedule;
 mod settlement;
+mod slot_trace;
 mod statement;
 mod statement_verifier;
 mod status;
@@ -24,6 +25,7 @@ pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use result_encoding::PartialResponse;
 pub use seal_schedule::SealSchedule;
 pub use settlement::{AccountProof, AllAccountsProof, ProvedState, SettlementStatus};
+pub use slot_trace::SlotTrace;
 pub use statement::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
 };
