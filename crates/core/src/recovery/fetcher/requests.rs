@@ -113,7 +113,27 @@ fn select_source(
     source.filter(|source| *source != context.own_index)
 }
 
+/// Ends the wait of first requests early, once peers have finalized their slots or the allowance has
+/// fallen. After a cut or a pause, the allowance is at its maximum for one round trip.
+fn advance_first_requests(context: &Context, store: &mut DataStore) {
+    let inputs = (
+        context.peers.get_honest_finalized(),
+        context.get_timing().allowance_ms,
+    );
+    if std::mem::replace(&mut store.fetcher.wait_inputs, inputs) == inputs {
+        return;
+    }
+    let mut fetches = std::mem::take(&mut store.fetcher.fetches);
+    for ((slot, item), fetch) in fetches.iter_mut().filter(|(_, fetch)| fetch.attempt == 0) {
+        let start_ms = store.get_fetch_start_ms(context, *slot);
+        fetch.due_ms = (fetch.due_ms).min(start_ms + timing::get_first_request_delay_ms(*item));
+        store.fetcher.next_due_ms = store.fetcher.next_due_ms.min(fetch.due_ms);
+    }
+    store.fetcher.fetches = fetches;
+}
+
 pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
+    advance_first_requests(context, store);
     let now_ms = context.now.monotonic_ms;
     if store.fetcher.next_due_ms <= now_ms {
         let mut fetches = std::mem::take(&mut store.fetcher.fetches);

@@ -3,7 +3,8 @@
 use clap::Parser;
 use delmora_core::Event;
 use delmora_simulator::{
-    Crash, Fault, LinkEffect, SyncBenchmarkOptions, ValidatorSet, Verdict, run_sync_benchmark,
+    Crash, Fault, LinkEffect, Scenario, SyncBenchmarkOptions, ValidatorSet, Verdict,
+    run_sync_benchmark,
 };
 use delmora_types::ValidatorIndex;
 
@@ -22,6 +23,29 @@ fn paused_validator_catches_up_and_signs_again() -> Verdict {
         simulation.wait_for_signing(laggard, 3_000)?;
     }
     simulation.require_full_recovery()
+}
+
+/// The statuses that waited in its sockets raise the laggard's allowance to the maximum.
+#[test]
+fn a_short_pause_delays_no_fetch_of_a_finalized_slot() -> Verdict {
+    let mut scenario = Scenario::new_reference(1, 10);
+    scenario.bank_load.as_mut().unwrap().transfers_per_second = 1_000.0;
+    let mut simulation = start_network(scenario, 4_000)?;
+    let laggard = ValidatorIndex(0).into();
+    for pause_ms in [1_700, 2_000, 2_400] {
+        simulation.run_with_fault(Fault::Pause(laggard), pause_ms)?;
+        simulation.run_for(700)?;
+        let (finalized, tip) = (
+            simulation.get_lowest_finalized(laggard),
+            simulation.get_tip(),
+        );
+        assert!(
+            finalized.next() >= tip,
+            "slot {finalized} of {tip} after {pause_ms} ms"
+        );
+        simulation.run_for(3_000)?;
+    }
+    Ok(())
 }
 
 #[test]
