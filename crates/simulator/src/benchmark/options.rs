@@ -64,11 +64,12 @@ pub enum CutDirection {
 #[derive(Clone, Debug, clap::Parser)]
 pub struct BenchmarkOptions {
     pub benchmark: Benchmark,
+    /// Selects the load, the delays, the onset of faults and the order of leaders.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Selects the genesis, and thus the order of leaders, which `--seed` does not change.
-    #[arg(long, default_value_t = 0)]
-    pub genesis_seed: u64,
+    /// Selects the genesis, and thus the order of leaders. By default `--seed` less one.
+    #[arg(long)]
+    pub genesis_seed: Option<u64>,
     /// That of the genesis. It changes `network_id`, from which the leaders are drawn.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(3..=4))]
     pub protocol_version: u32,
@@ -113,7 +114,7 @@ pub struct BenchmarkOptions {
     pub uneven: bool,
     /// Seconds of load from the onset of the faults. By default at least 20, and until 7 s after
     /// the backlog has cleared or has taken twice as long as it should.
-    #[arg(long, value_parser = clap::value_parser!(u64).range(10..))]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(3..))]
     pub duration_s: Option<u64>,
     /// Seconds after the load at which open transfers count as unfinished.
     #[arg(long, default_value_t = 10)]
@@ -175,7 +176,7 @@ impl BenchmarkOptions {
     pub(super) fn create_scenario(&self) -> (Scenario, Schedule) {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
         scenario.protocol_version = self.protocol_version;
-        scenario.genesis_seed = self.genesis_seed;
+        scenario.genesis_seed = self.genesis_seed.unwrap_or(self.seed.wrapping_sub(1));
         scenario.parameters.max_block_bytes = self.max_block_bytes;
         if self.benchmark == Benchmark::Reconfiguration {
             let unused_count = ValidatorSet::CAPACITY - scenario.validator_count;
@@ -229,8 +230,26 @@ impl BenchmarkOptions {
 #[cfg(test)]
 mod tests {
     use clap::Parser;
+    use delmora_types::{ChainState, Slot};
 
     use super::*;
+    use crate::crypto::Keyring;
+
+    #[test]
+    fn the_seed_selects_the_leaders_unless_a_genesis_seed_is_given() {
+        let list_leaders = |arguments: &str| {
+            let arguments = format!("bench healthy --validators 7 {arguments}");
+            let (scenario, _) =
+                BenchmarkOptions::parse_from(arguments.split(' ')).create_scenario();
+            let state = ChainState::from_genesis(&Keyring::new(&scenario).genesis);
+            Vec::from_iter((1..=16).map(|slot| state.get_leaders().get_leaders(Slot(slot))[0]))
+        };
+        assert_ne!(list_leaders("--seed 3"), list_leaders("--seed 6"));
+        assert_eq!(
+            list_leaders("--seed 3 --genesis-seed 1"),
+            list_leaders("--seed 6 --genesis-seed 1")
+        );
+    }
 
     #[test]
     fn presets_set_only_the_costs_that_are_not_given() {
