@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use delmora_types::api::Impairment;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
@@ -168,6 +169,8 @@ pub enum Action {
     },
     /// The highest checkpoint so far. Its slot may be above the finalized slot.
     PublishCheckpoint(Checkpoint),
+    /// Whether banks are better served by another validator has changed (L8).
+    ReportImpairment(Option<Impairment>),
     ObserveStage {
         stage: Stage,
         duration_ms: u64,

@@ -6,6 +6,7 @@ use std::mem;
 use delmora_types::{Batch, Slot, ValidatorIndex};
 use strum::EnumCount;
 
+use crate::detector::DiskMonitor;
 use crate::ingress::Bans;
 use crate::message::Watermark;
 use crate::timers::Timers;
@@ -25,6 +26,7 @@ pub(crate) struct Outbox {
     /// Actions that wait for the next fsync request.
     withheld: Vec<Action>,
     pending_syncs: VecDeque<PendingSync>,
+    disk_monitor: DiskMonitor,
     last_sync: SyncId,
     is_sync_required: bool,
     /// Own messages addressed to this validator.
@@ -47,6 +49,7 @@ impl Outbox {
             output: Output::default(),
             withheld: Vec::new(),
             pending_syncs: VecDeque::new(),
+            disk_monitor: DiskMonitor::default(),
             last_sync: SyncId(0),
             is_sync_required: false,
             loopback: VecDeque::new(),
@@ -141,6 +144,12 @@ impl Outbox {
         self.is_sync_required
     }
 
+    /// L8.
+    pub fn is_disk_slow(&self, now_ms: u64) -> bool {
+        let requested_ms = (self.pending_syncs.front()).map_or(now_ms, |sync| sync.requested_ms);
+        self.disk_monitor.is_slow(now_ms - requested_ms)
+    }
+
     /// Requests an fsync for the withheld actions. `watermark` becomes public with them.
     pub fn request_sync(&mut self, watermark: Option<Watermark>, now_ms: u64) -> SyncId {
         self.count_event(Event::SyncRequested);
@@ -162,6 +171,7 @@ impl Outbox {
         let mut actions = Vec::new();
         while let Some(pending) = self.pending_syncs.pop_front_if(|pending| pending.id <= id) {
             self.observe_stage(Stage::Fsync, now_ms - pending.requested_ms);
+            self.disk_monitor.record_sync(pending.requested_ms, now_ms);
             self.durable_watermark = pending.watermark.or(self.durable_watermark);
             actions.extend(pending.actions);
         }

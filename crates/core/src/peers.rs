@@ -1,5 +1,7 @@
-//! What statuses reveal: peers' progress, liveness and round trips (L4, D6).
+//! What statuses and the failure detector reveal: peers' progress, liveness and round trips (L7, L8, D6).
 //! Only the finalized slot of `f + 1` peers affects more than timing and routing (S4, R11).
+
+mod availability;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -7,16 +9,27 @@ use std::sync::Arc;
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::clock::ClusterClock;
-use crate::message::{Echo, Status};
+use crate::message::{Echo, Health, Status};
 use crate::order_statistics::select_nth_highest;
 use crate::timing::{self, Timing};
 use crate::validator_table::ValidatorTable;
 use crate::{Committee, Membership, Mutation, Now, PeerReport, Setup};
 
+/// The highest protocol version of release 0.4.0.
+const LAST_LEGACY_VERSION: u32 = 3;
+
 #[derive(Clone, Default)]
 struct Peer {
     /// `None` while the link is closed.
     last_message_ms: Option<u64>,
+    /// It has sent nothing since a probe that is overdue (L7).
+    is_silent: bool,
+    /// When it last became silent, isolated or disconnected.
+    failed_ms: Option<u64>,
+    /// Its latest report (L8), and when that expires.
+    health: (Health, u64),
+    /// See [`crate::Report::supported_versions`].
+    supported_version: Option<u32>,
     /// The latest status and its arrival time.
     status: Option<(Status, u64)>,
     /// The latest round trip samples, newest first. The estimate is their minimum.
@@ -29,6 +42,7 @@ struct Peer {
     queueing_delay_ms: u64,
     /// As of the last [`Peers::refresh_aggregates`].
     was_responsive: bool,
+    was_declining: bool,
 }
 
 impl Peer {
@@ -51,6 +65,13 @@ pub(crate) struct Peers {
     /// When any link last connected or overflowed.
     pub last_reset_ms: u64,
     quorum_reachable_since_ms: Option<u64>,
+    has_reached_quorum: bool,
+    /// When this process last resumed after a pause.
+    resumed_ms: u64,
+    /// The validators that report a slow disk.
+    slow_disk_count: usize,
+    /// Increases with each recomputation.
+    pub revision: u64,
     honest_finalized: Slot,
 }
 
@@ -68,6 +89,10 @@ impl Peers {
             timing: Timing::default(),
             last_reset_ms: 0,
             quorum_reachable_since_ms: None,
+            has_reached_quorum: false,
+            resumed_ms: 0,
+            slow_disk_count: 0,
+            revision: 0,
             honest_finalized: Slot(0),
         }
     }
@@ -124,18 +149,30 @@ impl Peers {
         timing::get_status_period_ms(self.committee.get_validator_count())
     }
 
-    pub fn record_message(&mut self, peer: ValidatorIndex) {
-        self.peers[peer].last_message_ms = Some(self.now_ms);
-    }
-
     pub fn record_link_reset(&mut self) {
         self.last_reset_ms = self.now_ms;
     }
 
-    pub fn record_link_closed(&mut self, peer: ValidatorIndex) {
-        let peer = &mut self.peers[peer];
-        (peer.last_message_ms, peer.status) = (None, None);
-        self.is_stale = true;
+    /// `version` is `None` when the peer may have become another process.
+    pub fn set_supported_version(&mut self, peer: ValidatorIndex, version: Option<u32>) {
+        self.peers[peer].supported_version = version;
+    }
+
+    pub fn iter_supported_versions(&self) -> impl Iterator<Item = (ValidatorIndex, u32)> {
+        (self.membership.iter_peers())
+            .filter_map(|(peer, _)| Some((peer.index, self.peers[peer.index].supported_version?)))
+    }
+
+    /// Returns whether release 0.4.0 implements the protocol version in force.
+    pub fn may_have_legacy_peers(&self) -> bool {
+        self.committee.get_protocol_version() <= LAST_LEGACY_VERSION
+    }
+
+    /// Returns whether `peer` may run release 0.4.0, which has no failure detector and expects beacons.
+    pub fn is_legacy(&self, peer: ValidatorIndex) -> bool {
+        self.may_have_legacy_peers()
+            && peer != self.own_index
+            && self.peers[peer].supported_version <= Some(LAST_LEGACY_VERSION)
     }
 
     /// Returns whether to probe `sender`, because its round trip is unknown or seems to have grown.
@@ -182,28 +219,10 @@ impl Peers {
             return false;
         }
         (self.is_stale, self.refreshed_ms) = (false, self.now_ms);
-        let quorum = self.committee.get_quorum();
-
-        for &peer in self.membership.get_active() {
-            self.peers[peer].was_responsive = self.is_responsive(peer);
-        }
-        let responsive = self
-            .committee
-            .iter_validators()
-            .filter(|peer| self.peers[*peer].was_responsive);
-        let mut round_trips_ms: Vec<_> = responsive
-            .map(|peer| self.get_round_trip_ms(peer))
-            .collect();
-
+        self.revision += 1;
         let was_paused = idle_ms > self.get_status_period_ms() + timing::SILENCE_SLACK_MS;
-        if round_trips_ms.len() < quorum || was_paused {
-            self.quorum_reachable_since_ms = None;
-        } else {
-            self.quorum_reachable_since_ms.get_or_insert(self.now_ms);
-            self.timing.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
-            let far_ms = round_trips_ms.into_iter().max().unwrap_or(0);
-            self.timing.far_round_trip_ms = far_ms.min(2 * self.timing.quorum_round_trip_ms);
-        }
+        let has_availability_changed = self.refresh_availability(was_paused);
+        self.refresh_round_trips();
 
         let finalized = self.select_finalized(&self.committee);
         let previous_finalized = self.honest_finalized;
@@ -219,7 +238,20 @@ impl Peers {
         self.timing.allowance_ms = median_ms.saturating_mul(4).min(timing::MAX_ALLOWANCE_MS);
 
         let is_corrected = clock.calibrate_offset(&self.committee, self.own_index);
-        is_corrected || self.honest_finalized < previous_finalized
+        is_corrected || has_availability_changed || self.honest_finalized < previous_finalized
+    }
+
+    fn refresh_round_trips(&mut self) {
+        let mut round_trips_ms: Vec<_> = (self.committee.iter_validators())
+            .filter(|peer| self.peers[*peer].was_responsive)
+            .map(|peer| self.get_round_trip_ms(peer))
+            .collect();
+        let quorum = self.committee.get_quorum();
+        if round_trips_ms.len() >= quorum && self.is_quorum_reachable() {
+            self.timing.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
+            let far_ms = round_trips_ms.into_iter().max().unwrap_or(0);
+            self.timing.far_round_trip_ms = far_ms.min(2 * self.timing.quorum_round_trip_ms);
+        }
     }
 
     /// S3: returns the latest time that `2f` peers have reported.
@@ -265,53 +297,6 @@ impl Peers {
         self.timing
     }
 
-    pub fn is_quorum_reachable(&self) -> bool {
-        self.quorum_reachable_since_ms.is_some()
-    }
-
-    /// Returns the time after which `peer` is unresponsive unless another message arrives.
-    fn get_silence_deadline_ms(&self, peer: ValidatorIndex) -> u64 {
-        let limit_ms = self.get_status_period_ms() + self.timing.get_silence_slack_ms();
-        self.peers[peer]
-            .last_message_ms
-            .map_or(0, |last_message_ms| last_message_ms + limit_ms)
-    }
-
-    pub fn is_responsive(&self, peer: ValidatorIndex) -> bool {
-        peer == self.own_index || self.now_ms < self.get_silence_deadline_ms(peer)
-    }
-
-    /// L4: returns the time from which `leader` is suspected for `slot` unless another message arrives.
-    /// It sends its beacon at `beacon_ms` by its own clock, which may be slightly ahead.
-    /// Nobody is suspected before [`Peers::get_stable_from_ms`].
-    pub fn get_suspicion_ms(
-        &self,
-        leader: ValidatorIndex,
-        slot: Slot,
-        beacon_ms: u64,
-    ) -> Option<u64> {
-        let stable_from_ms = self.get_stable_from_ms()?;
-        if leader == self.own_index {
-            return None;
-        }
-        let signs_above = self
-            .get_status(leader)
-            .and_then(|status| status.signs_above);
-        let round_trip_ms = self.get_round_trip_ms(leader);
-        let is_slow = self.timing.is_leader_slow(round_trip_ms);
-        let suspicion_ms = if is_slow || signs_above.is_none_or(|floor| slot <= floor) {
-            0
-        } else if self.peers[leader].last_message_ms
-            < Some(beacon_ms.saturating_sub(timing::JITTER_MS))
-        {
-            self.get_silence_deadline_ms(leader)
-                .min(beacon_ms + round_trip_ms / 2 + self.timing.get_silence_slack_ms())
-        } else {
-            self.get_silence_deadline_ms(leader)
-        };
-        Some(suspicion_ms.max(stable_from_ms))
-    }
-
     /// Returns two usable validators of `members`, if there are that many: the first from index
     /// `offset` on and the first from half a cycle later, since neighbours often fail together.
     pub fn select_usable_pair(
@@ -323,17 +308,11 @@ impl Peers {
             let (head, tail) = members.split_at(offset as usize % members.len().max(1));
             let mut candidates = tail.iter().chain(head).copied();
             candidates.find(|peer| {
-                Some(*peer) != excluded && self.is_usable(*peer) && !self.is_far_behind(*peer)
+                Some(*peer) != excluded && !self.is_unreachable(*peer) && !self.is_far_behind(*peer)
             })
         };
         let first = find_from(offset, None);
         [first, find_from(offset + members.len() as u64 / 2, first)]
-    }
-
-    /// Returns whether to route through `peer`. Silence counts against it only once `is_stable`.
-    pub fn is_usable(&self, peer: ValidatorIndex) -> bool {
-        self.is_responsive(peer)
-            || (!self.is_stable() && self.peers[peer].last_message_ms.is_some())
     }
 
     /// Returns whether live slots are above the window of `peer`, so that it drops their votes and
@@ -346,28 +325,6 @@ impl Peers {
         self.get_status(peer).is_some_and(|status| {
             status.finalized + parameters.window + margin_slots < self.honest_finalized
         })
-    }
-
-    /// Returns whether a quorum remains without `excluded` and the validators that are known to be down.
-    pub fn has_quorum_without(
-        &self,
-        committee: &Committee,
-        excluded: impl Iterator<Item = ValidatorIndex>,
-    ) -> bool {
-        let is_live = |peer: &ValidatorIndex| self.peers[*peer].was_responsive || !self.is_stable();
-        committee.iter_validators().filter(is_live).count()
-            >= committee.get_quorum() + excluded.filter(is_live).count()
-    }
-
-    fn is_stable(&self) -> bool {
-        self.get_stable_from_ms()
-            .is_some_and(|stable_from_ms| stable_from_ms <= self.now_ms)
-    }
-
-    /// Returns the time from which silence is evidence against a peer. It is not without a quorum,
-    /// nor just after a heal or a pause, when the statuses of live peers are still arriving.
-    fn get_stable_from_ms(&self) -> Option<u64> {
-        Some(self.quorum_reachable_since_ms? + timing::SILENCE_SLACK_MS)
     }
 
     /// Orders recipients farthest first. Writes are serial, so this hides their cost in the shorter
@@ -388,7 +345,7 @@ impl Peers {
             validator: index,
             finalized: peer.status.map_or(Slot(0), |(status, _)| status.finalized),
             status_age_ms: peer.status.map(|(_, arrived_ms)| self.now_ms - arrived_ms),
-            is_responsive: self.is_responsive(index),
+            is_responsive: self.is_heard(index),
             cannot_sign: peer.status.is_some_and(|(status, _)| !status.is_active()),
             has_all_history: peer.status.is_some_and(|(status, _)| {
                 status.has_all_history && status.proof_count >= self.committee.get_number()

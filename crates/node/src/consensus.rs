@@ -252,6 +252,13 @@ impl ConsensusLoop {
                 let finalized = self.state.get_finalized_slot();
                 (self.state.checkpoint.lock()).insert_checkpoint(checkpoint, finalized)
             }
+            Action::ReportImpairment(impairment) => {
+                match impairment {
+                    Some(impairment) => tracing::warn!(cause = impairment.as_str(), "impaired"),
+                    None => tracing::info!("no longer impaired"),
+                }
+                sinks.api.set_impairment(impairment);
+            }
             Action::ObserveStage { stage, duration_ms } => {
                 self.state
                     .metrics

@@ -376,6 +376,9 @@ impl Simulation {
             Action::CheckAssertion(scope, assertion) => {
                 self.check_assertion(node, scope, &assertion)?
             }
+            Action::ReportImpairment(impairment) => {
+                self.trace(format_args!("v{node} reports {impairment:?}"))
+            }
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The record of every transfer of the banks, and its percentiles.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
@@ -77,6 +78,19 @@ impl LatencyLog {
         }
     }
 
+    /// Returns the highest p99 of any one bank for which `is_covered` holds.
+    pub fn compute_worst_bank_p99_ms(
+        &self,
+        is_covered: impl Fn(usize) -> bool,
+        scheduled_ms: Range<u64>,
+    ) -> u64 {
+        let entries = (self.0.iter()).filter(|entry| scheduled_ms.contains(&entry.scheduled_ms));
+        let banks: BTreeSet<_> = entries.map(|entry| entry.bank).collect();
+        (banks.into_iter().filter(|bank| is_covered(*bank)))
+            .map(|bank| self.compute_bank_latency(|other| other == bank, scheduled_ms.clone()))
+            .fold(0, |max_ms, latency| latency.p99_ms.max(max_ms))
+    }
+
     /// Returns the first time at which all transfers from before `start_ms` have receipts, and no
     /// other has waited more than `max_age_ms`.
     pub fn find_backlog_end_ms(&self, start_ms: u64, max_age_ms: u64) -> Option<u64> {
@@ -130,6 +144,8 @@ mod tests {
             log.compute_bank_latency(|bank| bank == 0, 0..101).max_ms,
             99
         );
+        assert_eq!(log.compute_worst_bank_p99_ms(|_| true, 0..100), 99);
+        assert_eq!(log.compute_worst_bank_p99_ms(|_| true, 0..101), u64::MAX);
         assert_eq!(log.find_backlog_end_ms(10, 20), Some(18));
         assert_eq!(log.find_backlog_end_ms(50, 20), None);
     }

@@ -43,7 +43,7 @@ impl Instance {
         self.prepare_candidates(context, store, outbox);
         self.commit_prepared(context, store, outbox, winner);
         if self.current.has_deadline_passed
-            || !(self.has_proposed(winner) || context.peers.is_usable(winner))
+            || (!self.has_proposed(winner) && context.peers.is_unreachable(winner))
         {
             self.time_out_by_coin(context, outbox, winner);
         }
@@ -90,7 +90,7 @@ impl Instance {
     /// Returns whether the coin share is due. With a third of `sample` down, an early coin is worth
     /// more than a secret one, because a view whose winner is down then ends before its slot starts.
     fn is_sample_share_due(&self, context: &Context, sample: &[ValidatorIndex]) -> bool {
-        let down = (sample.iter()).filter(|proposer| !context.peers.is_usable(**proposer));
+        let down = (sample.iter()).filter(|proposer| context.peers.is_unreachable(**proposer));
         self.current.has_deadline_passed
             || 3 * self.current.candidates.len() >= 2 * sample.len()
             || 3 * down.count() >= sample.len()

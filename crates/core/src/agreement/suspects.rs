@@ -30,12 +30,22 @@ struct BlockSize {
     byte_count: usize,
 }
 
+/// A view that did not decide its slot, and in which this validator waited.
+#[derive(Clone, Copy)]
+pub(crate) struct FailedView {
+    pub leader: ValidatorIndex,
+    /// The failure detector (L7) found the leader unreachable at about that time.
+    pub was_unreachable: bool,
+}
+
 #[derive(Default)]
 struct Failures {
     score: u64,
     last_slot: Slot,
     /// Failures through this slot are not counted, since the leader was a suspect shortly before.
     ignored_through: Slot,
+    /// The last slot in which a failure was put down to a crash, and not counted.
+    crash_slot: Option<Slot>,
 }
 
 #[derive(Default)]
@@ -43,6 +53,8 @@ pub(crate) struct Suspects {
     failures: BTreeMap<ValidatorIndex, Failures>,
     /// The `f` leaders with the highest scores, and among equals those that failed last.
     leaders: Vec<ValidatorIndex>,
+    /// Of the slots that are certified and not delivered.
+    failed_views: BTreeMap<Slot, Vec<FailedView>>,
     recent_sizes: VecDeque<BlockSize>,
     max_timestamp_ms: Option<u64>,
     /// The last slot whose views the latest halt may have timed out.
@@ -67,18 +79,23 @@ impl Suspects {
         self.recent_sizes.clear();
     }
 
-    /// Records which `leaders` of the next slot of the chain have failed.
+    pub fn set_failed_views(&mut self, slot: Slot, views: Vec<FailedView>) {
+        self.failed_views.insert(slot, views);
+    }
+
+    /// Records the next block of the chain, whose slot has `leader_count` leader views. With 0, none counts.
     pub fn record_block(
         &mut self,
         certified: &CertifiedBlock,
-        leaders: &[ValidatorIndex],
+        leader_count: usize,
         max_faults: usize,
     ) {
         let CertifiedBlock { block, certificate } = certified;
         let header = block.get_header();
-        let failed = &leaders[..leaders.len().min(certificate.view.0 as usize)];
-        self.record_deciding_view(failed.len() < leaders.len());
-        self.record_failed_views(header.slot, header.timestamp_ms, failed);
+        let failed = (self.failed_views.remove(&header.slot)).filter(|_| leader_count > 0);
+        self.failed_views.retain(|slot, _| *slot > header.slot);
+        self.record_deciding_view((certificate.view.0 as usize) < leader_count);
+        self.record_failed_views(header.slot, header.timestamp_ms, &failed.unwrap_or_default());
         let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),
@@ -101,17 +118,28 @@ impl Suspects {
         }
     }
 
-    fn record_failed_views(&mut self, slot: Slot, timestamp_ms: u64, leaders: &[ValidatorIndex]) {
+    fn record_failed_views(&mut self, slot: Slot, timestamp_ms: u64, views: &[FailedView]) {
         let previous_ms = self.max_timestamp_ms.unwrap_or(timestamp_ms);
         self.max_timestamp_ms = Some(previous_ms.max(timestamp_ms));
         if timestamp_ms.saturating_sub(previous_ms) > FailedLeaders::MAX_SLOT_DELAY_MS {
             self.halted_through = slot + EARLY_TIMEOUT_SLOTS;
         }
         if slot > self.halted_through {
-            for leader in leaders {
-                self.add_failure(slot, *leader, FAILED_VIEW_WEIGHT);
+            for view in views {
+                if !(view.was_unreachable && self.try_record_crash(slot, view.leader)) {
+                    self.add_failure(slot, view.leader, FAILED_VIEW_WEIGHT);
+                }
             }
         }
+    }
+
+    /// A leader that has crashed is skipped while it is down, and needs no score. A faulty one could
+    /// feign a crash before each of its views, so this returns `false` for a second crash.
+    fn try_record_crash(&mut self, slot: Slot, leader: ValidatorIndex) -> bool {
+        let crash_slot = &mut self.failures.entry(leader).or_default().crash_slot;
+        crash_slot.take_if(|crash_slot| *crash_slot + FailedLeaders::RETENTION_SLOTS <= slot);
+        // One crash can fail the leader's views in all the active slots.
+        slot < *crash_slot.get_or_insert(slot) + MAX_ACTIVE_SLOTS
     }
 
     fn add_failure(&mut self, slot: Slot, leader: ValidatorIndex, weight: u64) {
@@ -125,7 +153,7 @@ impl Suspects {
     fn select_suspects(&mut self, slot: Slot, max_faults: usize) {
         let mut ranked = Vec::new();
         for (leader, failures) in &mut self.failures {
-            if failures.last_slot + FailedLeaders::RETENTION_SLOTS > slot {
+            if failures.score > 0 && failures.last_slot + FailedLeaders::RETENTION_SLOTS > slot {
                 ranked.push((*leader, failures));
             } else {
                 failures.score = 0;
@@ -189,8 +217,11 @@ mod tests {
 
     /// Records that `leaders` failed in `slot`, whose block is stamped `delay_ms` late. Returns the suspects for `f` = 2.
     fn fail_views(suspects: &mut Suspects, slot: u64, delay_ms: u64, leaders: &[u16]) -> Vec<u16> {
-        let leaders = Vec::from_iter(leaders.iter().copied().map(ValidatorIndex));
-        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &leaders);
+        let views = Vec::from_iter(leaders.iter().map(|leader| FailedView {
+            leader: ValidatorIndex(*leader),
+            was_unreachable: false,
+        }));
+        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &views);
         suspects.select_suspects(Slot(slot), 2);
         Vec::from_iter((0..7).filter(|index| suspects.contains(ValidatorIndex(*index))))
     }
@@ -243,6 +274,20 @@ mod tests {
         assert!(suspects.is_reliable());
         suspects.record_deciding_view(false);
         assert!(!suspects.is_reliable());
+    }
+
+    #[test]
+    fn only_the_second_crash_within_the_retention_makes_a_suspect() {
+        let suspects = &mut Suspects::default();
+        let view = FailedView {
+            leader: ValidatorIndex(0),
+            was_unreachable: true,
+        };
+        for (slot, is_suspect) in [(1, false), (2, false), (2_401, false), (2_420, true)] {
+            suspects.record_failed_views(Slot(slot), 0, &[view]);
+            suspects.select_suspects(Slot(slot), 2);
+            assert_eq!(suspects.contains(view.leader), is_suspect, "slot {slot}");
+        }
     }
 
     #[test]

@@ -225,6 +225,7 @@ impl<'a, 'b> Validator<'a, 'b> {
             | Message::Proofs(_)
             | Message::Watermark(_)
             | Message::Demand { .. }
+            | Message::Liveness(_)
             | Message::RejoinRequest { .. } => Ok(()),
         }?;
         Ok(self.checks)

@@ -3,6 +3,7 @@
 mod agreement;
 mod data;
 mod key_list;
+mod liveness;
 mod recovery;
 mod sync;
 
@@ -20,6 +21,7 @@ pub use self::agreement::{
 };
 pub use self::data::{BatchOffer, Envelope, Item, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Route};
 pub use self::key_list::KeyList;
+pub use self::liveness::{Health, Liveness};
 pub use self::recovery::{
     CheckpointVote, Echo, ExecutionVote, Position, RejoinAnswer, Status, Watermark,
 };
@@ -124,6 +126,8 @@ pub enum Message {
     Demand {
         queued_bytes: u64,
     },
+    /// Release 0.4.0 knows no type from here on.
+    Liveness(Liveness),
 }
 
 impl Message {

@@ -82,6 +82,7 @@ impl Replica {
         self.store.pool.apply_membership(context);
         self.verification.apply_membership();
         self.relay.apply_membership(context);
+        self.detector.apply_membership(context);
         self.server.apply_membership(context);
         self.mark_all_slots_dirty();
         if let Some(previous) = previous {

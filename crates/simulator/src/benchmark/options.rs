@@ -26,6 +26,8 @@ pub enum Benchmark {
     /// us-east is cut off outbound, then inbound, then both ways, each for the outage and with as
     /// long between them.
     GrayFailure,
+    /// Every fifth validator's fsyncs take 200 ms longer.
+    SlowDisks,
     /// us-east freezes, and us-west is cut off for the outage.
     FallbackStorm,
     /// `f + 1` validators are cut off for the outage.
@@ -221,7 +223,7 @@ impl BenchmarkOptions {
             lifetime_ms: (self.benchmark == Benchmark::ExpiringBacklog)
                 .then_some(SHORT_LIFETIME_MS),
             has_bundles: self.bundles,
-            failing_validators: schedule.frozen | schedule.returning,
+            failing_validators: schedule.frozen | schedule.returning | schedule.slow_disks,
             ..BankLoad::default()
         }
     }

@@ -14,8 +14,10 @@ pub struct BenchmarkReport {
     pub limits: Vec<Limit>,
     /// All transfers from the end of the warm-up, or from the start if validators misbehave.
     pub overall: Latency,
-    /// Transfers from 2 s after the onset of the faults, or 10 s after that of misbehaviors.
+    /// Transfers from 2 s after the onset of faults, 5 s after that of slow disks, or 10 s after that of misbehaviors.
     pub settled: Latency,
+    /// The highest p99 of any one bank in the same interval.
+    pub worst_bank_p99_ms: u64,
     /// The same for the banks whose home validator is honest.
     pub honest_home: Latency,
     /// As `overall`, for the smaller half of the banks.

@@ -7,6 +7,7 @@ use crate::{Fault, PlannedChange, Simulation, ValidatorSet, Verdict};
 
 /// A backlog has cleared when no transfer has waited longer than this.
 const MAX_CLEARED_AGE_MS: u64 = 2_000;
+const SLOW_DISK_DELAY_MS: u64 = 200;
 pub(super) const SAMPLE_INTERVAL_MS: u64 = 100;
 
 /// A running or finished measurement.
@@ -28,7 +29,7 @@ impl Run {
     pub fn get_live_validators(&self) -> ValidatorSet {
         let scenario = &self.simulation.scenario;
         let honest = scenario.get_honest_validators() - scenario.get_joining_validators();
-        honest - self.schedule.frozen - self.schedule.returning
+        honest - self.schedule.frozen - self.schedule.returning - self.schedule.slow_disks
     }
 
     pub fn find_backlog_end_ms(&self) -> Option<u64> {
@@ -109,6 +110,12 @@ impl Run {
         self.advance_to(onset_ms)?;
         if !frozen.is_empty() {
             self.simulation.start_fault(Fault::Pause(frozen))?;
+        }
+        if !self.schedule.slow_disks.is_empty() {
+            self.simulation.start_fault(Fault::SlowDisk {
+                validators: self.schedule.slow_disks,
+                delay_ms: SLOW_DISK_DELAY_MS,
+            })?;
         }
         if let count @ 1.. = self.simulation.scenario.joining_count {
             let change = PlannedChange::ReplaceValidators {

@@ -40,6 +40,8 @@ pub(super) struct Schedule {
     pub end_ms: u64,
     /// The validators that freeze at the onset, for good.
     pub frozen: ValidatorSet,
+    /// The validators whose disks become slow at the onset, for good.
+    pub slow_disks: ValidatorSet,
     /// The validators that the outages affect.
     pub returning: ValidatorSet,
     /// Disjoint and in order, like the surges.
@@ -139,6 +141,10 @@ impl Schedule {
             onset_ms,
             end_ms: onset_ms,
             frozen,
+            slow_disks: match options.benchmark {
+                Benchmark::SlowDisks => scenario.get_validators().iter().step_by(5).collect(),
+                _ => ValidatorSet::default(),
+            },
             returning,
             outages: list_outages(options, returning, others, onset_ms),
             surges: (0..).zip(surge_rates).map(create_surge).collect(),

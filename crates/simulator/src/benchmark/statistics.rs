@@ -12,6 +12,7 @@ use crate::{BankLoad, Simulation};
 
 /// The time from the onset of faults, and from the start of misbehaviors, to the settled latency.
 const FAULT_SETTLING_MS: u64 = 2_000;
+const SLOW_DISK_SETTLING_MS: u64 = 5_000;
 const ATTACK_SETTLING_MS: u64 = 10_000;
 /// Latency is normal while each second's p99 is at most this percentage of that before the onset.
 const MAX_NORMAL_P99_PERCENT: u64 = 150;
@@ -129,11 +130,15 @@ impl Run {
         let (simulation, schedule) = (&self.simulation, &self.schedule);
         let (onset_ms, end_ms) = (schedule.onset_ms, schedule.end_ms);
         let (latencies, heal_ms) = (simulation.get_latencies(), schedule.get_heal_ms());
-        let (start_ms, settled_ms) = if options.misbehaviors.is_empty() {
+        let (start_ms, settled_ms) = if !options.misbehaviors.is_empty() {
+            (0, ATTACK_SETTLING_MS)
+        } else if schedule.slow_disks.is_empty() {
             (WARMUP_MS, onset_ms + FAULT_SETTLING_MS)
         } else {
-            (0, ATTACK_SETTLING_MS)
+            (WARMUP_MS, onset_ms + SLOW_DISK_SETTLING_MS)
         };
+        // A short run still has a settled interval.
+        let settled_ms = settled_ms.min(end_ms - 1_000);
         let cleared_ms = self.find_backlog_end_ms();
         let [first_block_ms, backlog_cleared_ms, at_tip_ms] =
             [self.first_block_ms, cleared_ms, self.at_tip_ms]
@@ -157,6 +162,7 @@ impl Run {
             limits: list_limits(options, schedule),
             overall: latencies.compute_bank_latency(is_regular, start_ms..end_ms),
             settled: latencies.compute_bank_latency(is_regular, settled_ms..end_ms),
+            worst_bank_p99_ms: latencies.compute_worst_bank_p99_ms(is_regular, settled_ms..end_ms),
             honest_home: latencies.compute_bank_latency(has_honest_home, settled_ms..end_ms),
             small_banks: latencies.compute_bank_latency(is_small, start_ms..end_ms),
             after_heal: (heal_ms.filter(|heal_ms| heal_ms + 1_000 <= end_ms))

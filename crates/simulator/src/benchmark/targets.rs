@@ -14,6 +14,7 @@ pub enum Figure {
     MaxLatencyMs,
     SettledP99Ms,
     SmallBankP99Ms,
+    WorstBankP99Ms,
     UnfinishedCount,
     /// The transfers that arrive after the last outage or surge, and never take effect.
     UnfinishedAfterHealCount,
@@ -97,6 +98,7 @@ impl BenchmarkReport {
             Figure::MaxLatencyMs => convert_count(Some(self.overall.max_ms)),
             Figure::SettledP99Ms => convert_count(Some(self.settled.p99_ms)),
             Figure::SmallBankP99Ms => convert_count(Some(self.small_banks.p99_ms)),
+            Figure::WorstBankP99Ms => convert_count(Some(self.worst_bank_p99_ms)),
             Figure::UnfinishedCount => self.overall.unfinished_count as f64,
             Figure::UnfinishedAfterHealCount => convert_count(
                 self.after_heal
@@ -139,17 +141,18 @@ pub(super) fn list_limits(options: &BenchmarkOptions, schedule: &Schedule) -> Ve
         _ if !options.misbehaviors.is_empty() => {
             &[(SettledP99Ms, 1_500.0), (MaxLatencyMs, 10_000.0)]
         }
-        Benchmark::Healthy if !options.uneven => &[(P50Ms, 370.0), (P99Ms, 520.0)],
-        Benchmark::Healthy | Benchmark::Uneven => &[(P99Ms, 600.0)],
-        Benchmark::LargeTransfers => &[(P99Ms, 560.0)],
+        Benchmark::Healthy if !options.uneven => &[(P50Ms, 350.0), (P99Ms, 500.0)],
+        Benchmark::Healthy | Benchmark::Uneven => &[(P99Ms, 560.0)],
+        Benchmark::LargeTransfers => &[(P99Ms, 540.0)],
         Benchmark::FullBlocks => &[(P99Ms, 650.0)],
         Benchmark::RegionOutage => &[
-            (SettledP99Ms, 660.0),
-            (MaxStallMs, 700.0),
-            (MaxLatencyMs, 1_300.0),
+            (SettledP99Ms, 650.0),
+            (MaxStallMs, 500.0),
+            (MaxLatencyMs, 1_200.0),
         ],
-        Benchmark::MaxFaults => &[(P99Ms, 900.0)],
-        Benchmark::GrayFailure => &[(MaxLatencyMs, 2_000.0)],
+        Benchmark::MaxFaults => &[(P99Ms, 850.0), (MaxLatencyMs, 1_300.0)],
+        Benchmark::GrayFailure => &[(MaxLatencyMs, 1_500.0)],
+        Benchmark::SlowDisks => &[(WorstBankP99Ms, 700.0)],
         Benchmark::FallbackStorm => &[
             (FirstBlockMs, 1_500.0),
             (BacklogClearedMs, 5_000.0),

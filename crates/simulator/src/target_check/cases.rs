@@ -55,6 +55,7 @@ pub(super) const CASES: &[Case] = &[
     use_targets("bench max-faults --machine-costs"),
     use_targets("bench max-faults --machine-costs --uneven"),
     use_targets("bench region-outage --machine-costs"),
+    use_targets("bench slow-disks --machine-costs --duration-s 10"),
     use_targets("bench reconfiguration --machine-costs"),
     use_targets("bench uneven --machine-costs"),
     use_targets(

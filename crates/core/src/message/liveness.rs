@@ -1,0 +1,28 @@
+//! The messages of the failure detector (L7). They are unsigned hints, which change only timing and routing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_types::ValidatorIndex;
+
+/// A message of the failure detector. A probe is a status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Liveness {
+    /// Asks the recipient to watch the sender, which sends it a message at least every `interval_ms`.
+    Heartbeat { interval_ms: u16 },
+    /// The recipient is no longer a watcher of the sender.
+    Unwatch,
+    /// A heartbeat of this validator is overdue at the sender.
+    Alarm(ValidatorIndex),
+    /// Replaces the sender's last one, and expires after two status periods.
+    Health(Health),
+}
+
+/// What a validator has observed of itself and of the recipient. All is false by default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Health {
+    /// The sender does not hear a quorum, or a quorum does not hear it.
+    pub is_isolated: bool,
+    /// The sender's fsyncs are slow, so it declines to lead.
+    pub is_disk_slow: bool,
+    /// The recipient has not answered the sender's probe.
+    pub is_recipient_silent: bool,
+}

@@ -1,0 +1,165 @@
+//! Which peers can vote, lead and pass messages on, by the failure detector's results (L4, L7, L8).
+
+use delmora_types::{Slot, ValidatorIndex};
+
+use super::Peers;
+use crate::message::Health;
+use crate::{Committee, timing};
+
+/// A peer's report expires after this many status periods, in case its retraction was lost.
+const HEALTH_LIFETIME_PERIODS: u64 = 2;
+
+impl Peers {
+    pub fn record_message(&mut self, peer: ValidatorIndex) {
+        self.is_stale |= !self.is_heard(peer);
+        let peer = &mut self.peers[peer];
+        (peer.last_message_ms, peer.is_silent) = (Some(self.now_ms), false);
+    }
+
+    pub fn record_silence(&mut self, peer: ValidatorIndex) {
+        (self.peers[peer].is_silent, self.is_stale) = (true, true);
+    }
+
+    pub fn record_link_closed(&mut self, peer: ValidatorIndex) {
+        let peer = &mut self.peers[peer];
+        (peer.last_message_ms, peer.status, peer.supported_version) = (None, None, None);
+        (peer.health, self.is_stale) = (Default::default(), true);
+    }
+
+    pub fn record_health(&mut self, peer: ValidatorIndex, health: Health) {
+        let expiry_ms = self.now_ms + HEALTH_LIFETIME_PERIODS * self.get_status_period_ms();
+        (self.peers[peer].health, self.is_stale) = ((health, expiry_ms), true);
+    }
+
+    pub fn set_own_disk_slow(&mut self, is_disk_slow: bool) {
+        let (health, _) = &mut self.peers[self.own_index].health;
+        self.is_stale |= std::mem::replace(&mut health.is_disk_slow, is_disk_slow) != is_disk_slow;
+    }
+
+    pub fn record_own_pause(&mut self) {
+        self.resumed_ms = self.now_ms;
+    }
+
+    /// Returns the time by which the messages that arrived during the last pause of this process are handled.
+    pub fn get_silence_counted_from_ms(&self) -> u64 {
+        self.resumed_ms + self.timing.get_probe_slack_ms()
+    }
+
+    /// Returns `None` while the link to `peer` is closed.
+    pub fn get_last_message_ms(&self, peer: ValidatorIndex) -> Option<u64> {
+        self.peers[peer].last_message_ms
+    }
+
+    /// Returns the report of `validator`, which may be this one.
+    pub fn get_health(&self, validator: ValidatorIndex) -> Health {
+        let (health, expiry_ms) = self.peers[validator].health;
+        match validator == self.own_index || self.now_ms < expiry_ms {
+            true => health,
+            false => Health::default(),
+        }
+    }
+
+    fn count_validators(&self, is_counted: impl Fn(ValidatorIndex) -> bool) -> usize {
+        (self.committee.iter_validators())
+            .filter(|validator| is_counted(*validator))
+            .count()
+    }
+
+    /// Recomputes what depends on all peers, and returns whether that affects any leader or vote.
+    pub(super) fn refresh_availability(&mut self, was_paused: bool) -> bool {
+        let has_quorum =
+            self.count_validators(|peer| self.is_heard(peer)) >= self.committee.get_quorum();
+        let was_reachable = self.is_quorum_reachable();
+        self.quorum_reachable_since_ms = (has_quorum && !was_paused)
+            .then(|| self.quorum_reachable_since_ms.unwrap_or(self.now_ms));
+        self.has_reached_quorum |= has_quorum;
+
+        // Peers rightly find a paused process silent, and retract that one round trip after it resumes.
+        let is_unheard = self.get_silence_counted_from_ms() + self.timing.far_round_trip_ms
+            <= self.now_ms
+            && self.count_validators(|peer| self.get_health(peer).is_recipient_silent)
+                > self.committee.get_max_faults();
+        let (own_health, _) = &mut self.peers[self.own_index].health;
+        own_health.is_isolated = self.has_reached_quorum && (is_unheard || !has_quorum);
+        self.slow_disk_count = self.count_validators(|peer| self.get_health(peer).is_disk_slow);
+
+        let mut has_changed = was_reachable != self.is_quorum_reachable();
+        for &index in self.membership.get_active() {
+            let current = (self.is_responsive(index), self.declines_to_lead(index));
+            let peer = &mut self.peers[index];
+            has_changed |= (peer.was_responsive, peer.was_declining) != current;
+            if peer.was_responsive && !current.0 {
+                peer.failed_ms = Some(self.now_ms);
+            }
+            (peer.was_responsive, peer.was_declining) = current;
+        }
+        has_changed
+    }
+
+    /// Returns whether this validator hears a quorum, itself included.
+    pub fn is_quorum_reachable(&self) -> bool {
+        self.quorum_reachable_since_ms.is_some()
+    }
+
+    /// Returns the time from which silence is evidence against a peer. It is not without a quorum,
+    /// nor just after a heal or a pause, when the messages of live peers are still arriving.
+    pub fn get_stable_from_ms(&self) -> Option<u64> {
+        Some(self.quorum_reachable_since_ms? + timing::SILENCE_SLACK_MS)
+    }
+
+    pub fn is_stable(&self) -> bool {
+        self.get_stable_from_ms()
+            .is_some_and(|stable_from_ms| stable_from_ms <= self.now_ms)
+    }
+
+    /// Returns whether `peer` is connected and not silent.
+    pub fn is_heard(&self, peer: ValidatorIndex) -> bool {
+        let state = &self.peers[peer];
+        peer == self.own_index || (state.last_message_ms.is_some() && !state.is_silent)
+    }
+
+    /// Returns whether `peer` is heard and does not report that it is isolated. In a halt all report that.
+    pub fn is_responsive(&self, peer: ValidatorIndex) -> bool {
+        peer == self.own_index
+            || (self.is_heard(peer) && !(self.get_health(peer).is_isolated && self.is_stable()))
+    }
+
+    /// Returns whether `peer` is known to be down or cut off, so that nothing should wait for it or
+    /// be routed through it. Silence counts only once [`Self::is_stable`].
+    pub fn is_unreachable(&self, peer: ValidatorIndex) -> bool {
+        !self.is_responsive(peer)
+            && (self.is_stable() || self.peers[peer].last_message_ms.is_none())
+    }
+
+    /// Returns whether `peer` is unreachable, or has become so since `time_ms`.
+    pub fn has_failed_since(&self, peer: ValidatorIndex, time_ms: u64) -> bool {
+        self.is_unreachable(peer) || self.peers[peer].failed_ms >= Some(time_ms)
+    }
+
+    /// L8: returns whether `validator` reports a slow disk. If over `f` do, every quorum has one, and no report counts.
+    pub fn declines_to_lead(&self, validator: ValidatorIndex) -> bool {
+        self.get_health(validator).is_disk_slow
+            && self.slow_disk_count <= self.committee.get_max_faults()
+    }
+
+    /// L4: returns whether the peer `leader` is known not to propose for `slot`, or only after a backup would.
+    pub fn is_unable_to_lead(&self, leader: ValidatorIndex, slot: Slot) -> bool {
+        let signs_above = (self.get_status(leader)).and_then(|status| status.signs_above);
+        leader != self.own_index
+            && self.is_stable()
+            && (!self.is_responsive(leader)
+                || self.timing.is_leader_slow(self.get_round_trip_ms(leader))
+                || signs_above.is_none_or(|floor| slot <= floor))
+    }
+
+    /// Returns whether a quorum remains without `excluded` and the validators that are known to be down.
+    pub fn has_quorum_without(
+        &self,
+        committee: &Committee,
+        excluded: impl Iterator<Item = ValidatorIndex>,
+    ) -> bool {
+        let is_live = |peer: &ValidatorIndex| self.peers[*peer].was_responsive || !self.is_stable();
+        committee.iter_validators().filter(is_live).count()
+            >= committee.get_quorum() + excluded.filter(is_live).count()
+    }
+}
