@@ -4,6 +4,7 @@ use std::fmt;
 
 use delmora_core::{Event, Footprint, Report, RuntimeRecord};
 use delmora_storage::{MemoryFileSystem, StorageStatus};
+use delmora_types::api::Impairment;
 use delmora_types::{Checkpoint, FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -292,6 +293,11 @@ impl Simulation {
     /// Returns `None` while `validator` is down.
     pub fn get_report(&self, validator: ValidatorIndex) -> Option<Report> {
         Some(self.get_process(validator)?.replica.get_report())
+    }
+
+    /// Returns `None` while `validator` is down.
+    pub fn get_impairment(&self, validator: ValidatorIndex) -> Option<Impairment> {
+        self.get_process(validator)?.replica.get_impairment()
     }
 
     /// Returns `None` while `validator` is down.

@@ -79,6 +79,7 @@ pub(crate) fn describe_message(message: &Message) -> String {
         Message::CheckpointVote(vote) => format!("slot={}", vote.slot),
         Message::Checkpoint(checkpoint) => format!("slot={}", checkpoint.slot),
         Message::RejoinRequest { .. } => String::new(),
+        Message::Liveness(message) => format!("{message:?}"),
         _ => return format!("{message:?}"),
     };
     format!("{} {detail}", <&str>::from(message))

@@ -20,7 +20,7 @@ impl Instance {
         }
         if let Some(tally) = self.timeout_tallies.get(&self.view)
             && self.own_timeouts.is_empty()
-            && !(context.peers).has_quorum_without(committee, tally.iter_senders())
+            && !(context.peers).has_quorum_without(committee, self.slot, tally.iter_senders())
         {
             self.time_out_through(context, outbox, self.view, Event::TimedOutByJoining);
             // Only collectors see the first timeouts, and the others would wait for their deadlines.

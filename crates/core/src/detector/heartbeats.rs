@@ -142,7 +142,9 @@ impl Heartbeats {
     pub fn check_watches(&mut self, context: &Context, earliest_ms: u64) -> WatchResult {
         let (now_ms, timing) = (context.now.monotonic_ms, context.peers.get_timing());
         let (mut alarms, mut next_due_ms) = (Vec::new(), u64::MAX);
-        let (mut watched_count, mut overdue_count, mut has_new_silence) = (0, 0, false);
+        let own_interval_ms =
+            timing.get_heartbeat_interval_ms(context.get_parameters().slot_interval_ms);
+        let (mut watched_count, mut has_timely_peer, mut has_new_silence) = (0, false, false);
         for peer in &self.predecessors {
             let Some(watch) = self.watches.get_mut(peer) else {
                 continue;
@@ -170,7 +172,8 @@ impl Heartbeats {
             if watch.alarm_count < ALARMS_PER_SILENCE {
                 next_due_ms = next_due_ms.min(get_due_ms(watch.alarm_count));
             }
-            overdue_count += usize::from(watch.alarm_count > 0);
+            // A faulty peer could ask for an interval that never ends.
+            has_timely_peer |= watch.alarm_count == 0 && interval_ms <= 2 * own_interval_ms;
             watched_count += 1;
             if watched_count == MAX_WATCHED_COUNT {
                 break;
@@ -178,7 +181,7 @@ impl Heartbeats {
         }
         WatchResult {
             alarms,
-            are_all_overdue: has_new_silence && overdue_count == watched_count,
+            are_all_overdue: has_new_silence && !has_timely_peer,
             next_due_ms,
         }
     }

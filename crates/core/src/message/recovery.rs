@@ -85,6 +85,11 @@ impl Status {
         }
     }
 
+    /// Returns whether the sender's floor and disk let it sign for `slot`.
+    pub fn may_sign(&self, slot: Slot) -> bool {
+        self.signs_above.is_some_and(|floor| floor < slot)
+    }
+
     /// Returns whether the sender would set [`RejoinAnswer::is_active`], and has a working disk.
     pub fn is_active(&self) -> bool {
         self.signs_above

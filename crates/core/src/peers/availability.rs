@@ -144,21 +144,26 @@ impl Peers {
 
     /// L4: returns whether the peer `leader` is known not to propose for `slot`, or only after a backup would.
     pub fn is_unable_to_lead(&self, leader: ValidatorIndex, slot: Slot) -> bool {
-        let signs_above = (self.get_status(leader)).and_then(|status| status.signs_above);
         leader != self.own_index
             && self.is_stable()
             && (!self.is_responsive(leader)
                 || self.timing.is_leader_slow(self.get_round_trip_ms(leader))
-                || signs_above.is_none_or(|floor| slot <= floor))
+                || (self.get_status(leader)).is_some_and(|status| !status.may_sign(slot)))
     }
 
-    /// Returns whether a quorum remains without `excluded` and the validators that are known to be down.
+    /// Returns whether `slot` has a quorum without `excluded` and the validators that are known to be
+    /// down or unable to sign it.
     pub fn has_quorum_without(
         &self,
         committee: &Committee,
+        slot: Slot,
         excluded: impl Iterator<Item = ValidatorIndex>,
     ) -> bool {
-        let is_live = |peer: &ValidatorIndex| self.peers[*peer].was_responsive || !self.is_stable();
+        let is_live = |peer: &ValidatorIndex| {
+            !self.is_stable()
+                || (self.peers[*peer].was_responsive
+                    && (self.get_status(*peer)).is_none_or(|status| status.may_sign(slot)))
+        };
         committee.iter_validators().filter(is_live).count()
             >= committee.get_quorum() + excluded.filter(is_live).count()
     }

@@ -117,9 +117,10 @@ fn l4_more_than_f_timeouts_are_joined() {
     );
 }
 
+/// The view of the leader that is down is then timed out in the same round.
 #[test]
 fn l4_one_timeout_is_joined_only_if_another_validator_is_down() {
-    for (sender, timeout_count) in [(get_leader(1), 0), (get_leader(0), 1)] {
+    for (sender, timeout_count) in [(get_leader(1), 0), (get_leader(0), 2)] {
         let mut voter = start_early_voter(|peer| *peer != get_leader(1));
         voter.deliver_timeout(sender, SLOT, 0);
         voter.advance_clock(3_000);
@@ -165,6 +166,7 @@ fn l5_leader_views_are_timed_out_while_one_proposer_wins_every_slot() {
 fn l6_a_view_that_fails_while_the_chain_is_behind_makes_its_leader_a_suspect() {
     let mut voter = Harness::start_voter();
     let mut anchors = vec![NETWORK.genesis.get_network_id(); WINDOW as usize];
+    voter.responsive_peers = voter.quorum.0.into();
     // The slot above the window is overdue.
     let mut now_ms = START_MS + WINDOW * SLOT_INTERVAL_MS + 1_000;
     voter.advance_clock(now_ms - START_MS);

@@ -107,6 +107,11 @@ fn silent_leaders_that_time_out_all_others_cost_little_latency() {
 }
 
 #[test]
+fn leaders_that_feign_a_crash_cost_little_latency() {
+    check_attack("feigned-crash", 1_500);
+}
+
+#[test]
 fn proposals_that_just_miss_a_quorum_cost_little_latency() {
     check_attack("partial-leader,abstainer", 1_500);
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod data_path;
+mod failure_detector;
 mod fault_cases;
 mod isolation;
 mod leader_attacks;

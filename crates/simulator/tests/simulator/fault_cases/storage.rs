@@ -67,9 +67,8 @@ fn block_survives_a_power_loss_of_all_validators_just_after_it_is_published() ->
     Ok(())
 }
 
-/// KB411: while one of four validators is below its floor, the early timeouts of another end every leader view.
+/// While one of four validators is below its floor, the early timeouts of another end every leader view.
 #[test]
-#[should_panic = "of 80 slots are finalized"]
 fn a_validator_below_its_floor_does_not_make_the_others_wait_for_their_deadlines() {
     let mut scenario = Scenario::new(1, 4);
     scenario.configs[1].max_leader_timeout_ms = 0;

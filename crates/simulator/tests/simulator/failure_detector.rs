@@ -1,0 +1,213 @@
+//! The failure detector (L7) and impairments (L8), with the reference round trips.
+
+use delmora_core::Event;
+use delmora_simulator::{
+    Fault, LinkEffect, Misbehavior, Scenario, Simulation, ValidatorSet, Verdict,
+};
+use delmora_types::api::Impairment;
+use delmora_types::{Slot, ValidatorIndex, View};
+
+use crate::support::{Steps, create_scenario, start_network};
+
+fn create_wide_area_scenario() -> Scenario {
+    Scenario {
+        bank_load: None,
+        ..Scenario::new_reference(1, create_scenario().validator_count.max(16))
+    }
+}
+
+fn start_wide_area_network() -> Verdict<Simulation> {
+    start_network(create_wide_area_scenario(), 4_000)
+}
+
+fn list_impaired(simulation: &Simulation, impairment: Impairment) -> ValidatorSet {
+    (simulation.get_all().iter())
+        .filter(|validator| simulation.get_impairment(*validator) == Some(impairment))
+        .collect()
+}
+
+fn list_unresponsive(simulation: &Simulation, observer: ValidatorIndex) -> ValidatorSet {
+    let peers = simulation.get_report(observer).unwrap().peers.into_iter();
+    (peers.filter(|peer| !peer.is_responsive))
+        .map(|peer| peer.validator)
+        .collect()
+}
+
+fn drop_messages(from: ValidatorSet, to: ValidatorSet) -> Fault {
+    let effect = LinkEffect::Drop;
+    Fault::Link { from, to, effect }
+}
+
+/// Runs for `duration_ms`, and returns the view and the proposer of each block of that time.
+fn list_blocks(
+    simulation: &mut Simulation,
+    duration_ms: u64,
+) -> Verdict<Vec<(View, ValidatorIndex)>> {
+    let first = simulation.get_tip().next();
+    simulation.run_for(duration_ms)?;
+    let blocks = (first.0..=simulation.get_tip().0).map(|slot| simulation.get_block(Slot(slot)));
+    Ok((blocks.flatten())
+        .map(|block| (block.certificate.view, block.block.get_header().proposer))
+        .collect())
+}
+
+#[test]
+fn all_find_frozen_validators_silent_within_600_ms() -> Verdict {
+    for count in [1, create_wide_area_scenario().get_max_faults()] {
+        let mut simulation = start_wide_area_network()?;
+        let frozen: ValidatorSet = simulation.get_all().iter().step_by(3).take(count).collect();
+        simulation.start_fault(Fault::Pause(frozen))?;
+        simulation.run_for(600)?;
+        for observer in (simulation.get_all() - frozen).iter() {
+            assert_eq!(list_unresponsive(&simulation, observer), frozen);
+        }
+        assert_eq!(simulation.get_event_count(Event::ReportedIsolation), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_region_that_is_cut_off_in_either_direction_reports_it_and_is_skipped() -> Verdict {
+    for is_inbound in [false, true] {
+        let mut simulation = start_wide_area_network()?;
+        let region = simulation.get_scenario().get_region_validators(0);
+        let others = simulation.get_all() - region;
+        let cut = simulation.start_fault(match is_inbound {
+            true => drop_messages(others, region),
+            false => drop_messages(region, others),
+        })?;
+        simulation.run_for(600)?;
+        assert_eq!(list_impaired(&simulation, Impairment::Isolated), region);
+        simulation.run_for(1_000)?;
+        let deadline_count = simulation.get_event_count(Event::TimedOutByDeadline);
+        let blocks = list_blocks(&mut simulation, 6_000)?;
+        assert_eq!(list_impaired(&simulation, Impairment::Isolated), region);
+        assert!(blocks.len() >= 23 && blocks.iter().any(|(view, _)| *view > View(0)));
+        // Only the region itself runs into deadlines, in the slots that it has active.
+        let new_count = simulation.get_event_count(Event::TimedOutByDeadline) - deadline_count;
+        assert!(new_count <= 8 * region.len() as u64, "{new_count}");
+        simulation.end_fault(cut)?;
+        simulation.run_for(600)?;
+        assert!(list_impaired(&simulation, Impairment::Isolated).is_empty());
+    }
+    Ok(())
+}
+
+#[test]
+fn all_report_a_halt_and_its_end() -> Verdict {
+    let mut simulation = start_wide_area_network()?;
+    let partition = Fault::Partition(simulation.get_minority(1), LinkEffect::Hold);
+    let partition = simulation.start_fault(partition)?;
+    simulation.run_for(5_000)?;
+    assert_eq!(
+        list_impaired(&simulation, Impairment::Isolated),
+        simulation.get_all()
+    );
+    simulation.end_fault(partition)?;
+    simulation.run_for(500)?;
+    assert!(list_impaired(&simulation, Impairment::Isolated).is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_validator_finds_nobody_silent_after_its_own_pause() -> Verdict {
+    let mut simulation = start_wide_area_network()?;
+    let paused = ValidatorIndex(0);
+    for duration_ms in [40, 80, 150, 400, 3_000] {
+        simulation.run_with_fault(Fault::Pause(paused.into()), duration_ms)?;
+        for _ in 0..100 {
+            simulation.run_for(10)?;
+            assert!(list_unresponsive(&simulation, paused).is_empty());
+        }
+    }
+    assert_eq!(simulation.get_event_count(Event::ReportedIsolation), 0);
+    Ok(())
+}
+
+#[test]
+fn validators_with_slow_disks_report_them_and_decline_to_lead() -> Verdict {
+    let mut simulation = start_wide_area_network()?;
+    let validators = simulation.get_minority(0);
+    let delay_ms = 200;
+    let fault = simulation.start_fault(Fault::SlowDisk {
+        validators,
+        delay_ms,
+    })?;
+    simulation.run_for(3_000)?;
+    assert_eq!(list_impaired(&simulation, Impairment::SlowDisk), validators);
+    let deadline_count = simulation.get_event_count(Event::TimedOutByDeadline);
+    let blocks = list_blocks(&mut simulation, 5_000)?;
+    assert!(blocks.iter().any(|(view, _)| *view > View(0)));
+    assert!((blocks.iter()).all(|(_, proposer)| !validators.contains(*proposer)));
+    assert_eq!(
+        simulation.get_event_count(Event::TimedOutByDeadline),
+        deadline_count
+    );
+    simulation.end_fault(fault)?;
+    simulation.run_for(2_000)?;
+    assert!(list_impaired(&simulation, Impairment::SlowDisk).is_empty());
+    Ok(())
+}
+
+#[test]
+fn nobody_declines_to_lead_while_over_f_disks_are_slow() -> Verdict {
+    let mut simulation = start_wide_area_network()?;
+    simulation.start_fault(Fault::SlowDisk {
+        validators: simulation.get_minority(1),
+        delay_ms: 120,
+    })?;
+    simulation.run_for(4_000)?;
+    let timeout_count = simulation.get_event_count(Event::TimedOutEarly);
+    simulation.run_for(4_000)?;
+    assert!(list_impaired(&simulation, Impairment::SlowDisk).is_empty());
+    assert_eq!(
+        simulation.get_event_count(Event::TimedOutEarly),
+        timeout_count
+    );
+    Ok(())
+}
+
+/// A lost packet delays its link by a round trip and a retransmission timeout.
+#[test]
+fn lost_packets_end_no_view_with_exactly_a_quorum_alive() -> Verdict {
+    let mut simulation = start_wide_area_network()?;
+    simulation.start_fault(Fault::Pause(simulation.get_minority(0)))?;
+    let (from, to) = (simulation.get_all(), simulation.get_all());
+    let effect = LinkEffect::Delay {
+        percent: 1,
+        delay_ms: 100..=300,
+    };
+    simulation.start_fault(Fault::Link { from, to, effect })?;
+    simulation.run_for(3_000)?;
+    let get_counts = |simulation: &Simulation| {
+        [Event::PeerFoundSilent, Event::ReportedIsolation]
+            .map(|event| simulation.get_event_count(event))
+    };
+    let counts = get_counts(&simulation);
+    assert!(simulation.count_slots(30_000)? >= 118);
+    assert_eq!(get_counts(&simulation), counts);
+    Ok(())
+}
+
+#[test]
+fn false_alarms_silence_nobody_and_add_few_messages() -> Verdict {
+    let [honest, attacked] = [None, Some(Misbehavior::FalseAlarms)].map(|misbehavior| {
+        let mut scenario = create_wide_area_scenario();
+        let byzantine = ValidatorSet::from(0..scenario.get_max_faults());
+        // The messages of a validator with any misbehavior are not counted.
+        let misbehavior = misbehavior.unwrap_or(Misbehavior::SilentHistory);
+        scenario.misbehaviors = byzantine.iter().map(|index| (index, misbehavior)).collect();
+        start_network(scenario, 40_000).unwrap().get_summary()
+    });
+    assert!(attacked.get_event_count(Event::PeerProbed) > 0);
+    for event in [Event::PeerFoundSilent, Event::ReportedIsolation] {
+        assert_eq!(attacked.get_event_count(event), 0, "{event:?}");
+    }
+    assert!(
+        100 * attacked.message_count <= 112 * honest.message_count,
+        "{} messages, and {} without the attack",
+        attacked.message_count,
+        honest.message_count
+    );
+    Ok(())
+}
