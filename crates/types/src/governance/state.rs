@@ -43,7 +43,7 @@ pub(crate) struct GovernanceSnapshot {
     validator_change: Option<ValidatorChange>,
     /// The shares of the configurations whose key was generated over the chain.
     coin_shares: Vec<EncryptedShares>,
-    /// The slot in which each validator last changed its own address.
+    /// The slot in which each validator last changed its own address, or one interval after its previous value if that is later.
     move_slots: BTreeMap<ValidatorIndex, Slot>,
 }
 
@@ -109,10 +109,13 @@ impl Governance {
         genesis: &Genesis,
         mut state: Arc<GovernanceSnapshot>,
     ) -> Result<Self> {
-        if let Some(quota) = genesis.get_parameters().permanent_id_quota
+        let initial = genesis.get_parameters();
+        if (initial.permanent_id_quota.is_some() || initial.settlement.is_some())
             && let Some(anchored) = &mut Arc::make_mut(&mut state).anchored
         {
-            Arc::make_mut(anchored).parameters.permanent_id_quota = Some(quota);
+            let parameters = &mut Arc::make_mut(anchored).parameters;
+            parameters.permanent_id_quota = initial.permanent_id_quota;
+            parameters.settlement = initial.settlement.clone();
         }
         let mut configuration = match &state.anchored {
             Some(contents) => {
