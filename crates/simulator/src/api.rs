@@ -94,7 +94,6 @@ impl Api {
         }
     }
 
-    #[allow(dead_code, reason = "the core reports no impairment yet")]
     pub fn set_impairment(&mut self, impairment: Option<Impairment>) {
         (self.impairment, self.next_deadline_ms) = (impairment, 0);
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
 use delmora_client::failover::{Action, Failure, Request, Response, TransferId};
+use delmora_types::api::Impairment;
 use delmora_types::api::SealSchedule;
 use delmora_types::{MemberId, Slot, Transfer, ValidatorIndex};
 
@@ -245,6 +246,12 @@ impl Simulation {
         if self.has_api(node) {
             let member = transfer.as_ref().get_debtor_member();
             self.banks.apis[node].release_quota([(member, transfer.get_pending_size())].into());
+        }
+    }
+
+    pub(crate) fn set_api_impairment(&mut self, node: NodeIndex, impairment: Option<Impairment>) {
+        if self.has_api(node) {
+            self.banks.apis[node].set_impairment(impairment);
         }
     }
 

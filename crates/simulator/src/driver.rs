@@ -377,7 +377,8 @@ impl Simulation {
                 self.check_assertion(node, scope, &assertion)?
             }
             Action::ReportImpairment(impairment) => {
-                self.trace(format_args!("v{node} reports {impairment:?}"))
+                self.trace(format_args!("v{node} reports {impairment:?}"));
+                self.set_api_impairment(node, impairment);
             }
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
