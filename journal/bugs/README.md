@@ -21,7 +21,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
-| [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counts as a voter | Open | None recorded | A fix passed 2,000 seeds, but makes another test miss its timeout, whose restoration waits for each eviction |
 
 ## Closed
 

@@ -183,8 +183,7 @@ impl Peers {
         status: Status,
     ) -> bool {
         let now_ms = self.now_ms;
-        let get_region = |validator| self.membership.get_location(validator).0;
-        let is_regional = get_region(sender) == get_region(self.own_index);
+        let is_regional = self.is_regional(sender);
         let peer = &mut self.peers[sender];
         peer.status = Some((status, now_ms));
         self.is_stale = true;
@@ -291,6 +290,20 @@ impl Peers {
         self.peers[peer]
             .get_round_trip_ms()
             .unwrap_or(timing::DEFAULT_ROUND_TRIP_MS)
+    }
+
+    /// Returns the round trip to `peer`, which the peer can inflate, up to that of the farthest
+    /// validator, or in the own region up to that of the quorum.
+    pub fn get_plausible_round_trip_ms(&self, peer: ValidatorIndex) -> u64 {
+        self.get_round_trip_ms(peer)
+            .min(match self.is_regional(peer) {
+                true => self.timing.quorum_round_trip_ms,
+                false => self.timing.far_round_trip_ms,
+            })
+    }
+
+    fn is_regional(&self, peer: ValidatorIndex) -> bool {
+        self.membership.get_location(peer).0 == self.membership.get_location(self.own_index).0
     }
 
     pub fn get_timing(&self) -> Timing {

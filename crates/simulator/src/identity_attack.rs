@@ -2,7 +2,7 @@
 //! windows and across the switch to protocol version 4, and migrate their ids meanwhile.
 
 use delmora_types::{
-    AbsenceClaim, Assertion, Header, ImportedId, Marker, Slot, TransferBody, TransferKey,
+    AbsenceClaim, Assertion, Header, ImportedId, Marker, MemberId, Slot, TransferBody, TransferKey,
     ValidatorIndex, derive_migrated_marker_id, derive_renewal_id,
 };
 use rand::Rng;
@@ -56,6 +56,19 @@ impl Simulation {
             self.workload.resigned_transfers.insert(0, transfer.clone());
         }
         self.submit_transfers(origin, vec![transfer]);
+    }
+
+    /// Has `origin` gather attestations that a dated id of each member is unused, although version 3 has paid it.
+    pub fn request_absences_of_unimported_ids(&mut self, origin: ValidatorIndex) {
+        for debtor_member in (0..self.scenario.get_member_count() as u32).map(MemberId) {
+            if let Some(id) = self.chain.ids.find_unimported_dated_id(debtor_member) {
+                let claim = AbsenceClaim {
+                    key: TransferKey { debtor_member, id },
+                    expires_at_ms: AbsenceClaim::WHOLE_ID,
+                };
+                self.request_attestations(origin, Assertion::Absences(vec![claim]));
+            }
+        }
     }
 
     /// Returns a known payment, or `fresh`, which replaces a random one.

@@ -59,6 +59,15 @@ impl Instance {
             && let Some(cause) = self.find_skip_cause(context, view, leader)
         {
             self.time_out_through(context, outbox, view, cause);
+            // A leader that has just failed may have proposed to some. They keep the view open
+            // until their deadlines, unless they see that too few voters are left.
+            if view == self.view
+                && self.activated_ms.is_some()
+                && context.peers.get_failure_ms(leader) >= Some(start_ms)
+            {
+                let timeout = self.own_timeouts[&view].clone();
+                (self.emissions).push(Emission::ToAll(Message::Timeout(timeout)));
+            }
         }
     }
 

@@ -95,7 +95,11 @@ impl Suspects {
         let failed = (self.failed_views.remove(&header.slot)).filter(|_| leader_count > 0);
         self.failed_views.retain(|slot, _| *slot > header.slot);
         self.record_deciding_view((certificate.view.0 as usize) < leader_count);
-        self.record_failed_views(header.slot, header.timestamp_ms, &failed.unwrap_or_default());
+        self.record_failed_views(
+            header.slot,
+            header.timestamp_ms,
+            &failed.unwrap_or_default(),
+        );
         let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),

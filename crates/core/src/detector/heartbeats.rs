@@ -129,7 +129,8 @@ impl Heartbeats {
         }
         (watch.interval_ms, watch.last_heartbeat_ms) = (Some(interval_ms), now_ms);
         watch.alarm_count = 0;
-        now_ms + (context.peers.get_timing()).get_heartbeat_timeout_ms(interval_ms, watch.max_gap_ms)
+        now_ms
+            + (context.peers.get_timing()).get_heartbeat_timeout_ms(interval_ms, watch.max_gap_ms)
     }
 
     pub fn stop_watching(&mut self, peer: ValidatorIndex) {

@@ -64,7 +64,8 @@ impl FailureDetector {
     ) {
         match message {
             Liveness::Heartbeat { interval_ms } => {
-                let due_ms = (self.heartbeats).record_heartbeat(context, sender, interval_ms.into());
+                let due_ms =
+                    (self.heartbeats).record_heartbeat(context, sender, interval_ms.into());
                 self.schedule_check(context, due_ms);
             }
             Liveness::Unwatch => self.heartbeats.stop_watching(sender),
@@ -103,7 +104,8 @@ impl FailureDetector {
         let Some(last_message_ms) = peers.get_last_message_ms(peer) else {
             return;
         };
-        let is_pending = (state.probe).is_some_and(|probe| probe.last_message_ms == last_message_ms);
+        let is_pending =
+            (state.probe).is_some_and(|probe| probe.last_message_ms == last_message_ms);
         if is_pending || !peers.is_heard(peer) {
             return;
         }

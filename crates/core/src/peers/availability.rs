@@ -131,9 +131,9 @@ impl Peers {
             && (self.is_stable() || self.peers[peer].last_message_ms.is_none())
     }
 
-    /// Returns whether `peer` is unreachable, or has become so since `time_ms`.
-    pub fn has_failed_since(&self, peer: ValidatorIndex, time_ms: u64) -> bool {
-        self.is_unreachable(peer) || self.peers[peer].failed_ms >= Some(time_ms)
+    /// Returns when `peer` last ceased to be responsive.
+    pub fn get_failure_ms(&self, peer: ValidatorIndex) -> Option<u64> {
+        self.peers[peer].failed_ms
     }
 
     /// L8: returns whether `validator` reports a slow disk. If over `f` do, every quorum has one, and no report counts.

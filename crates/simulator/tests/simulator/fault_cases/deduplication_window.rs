@@ -28,6 +28,9 @@ fn run_attack(run_index: u64, round_count: usize) -> Verdict<Simulation> {
     let mut simulation = start_network(scenario, 10 * WINDOW_MS)?;
     for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(round_count) {
         simulation.create_backup(ValidatorIndex(0));
+        // An attacker whose view has failed leads again only once `f` others have replaced it (S6, L6).
+        let others = (3..3 + simulation.get_scenario().get_max_faults()).into();
+        simulation.run_with_fault(Fault::Pause(others), WINDOW_MS)?;
         simulation.run_for(5 * WINDOW_MS)?;
         simulation.run_with_fault(
             Fault::Crash(simulation.get_all(), Crash::PowerLoss),

@@ -37,6 +37,10 @@ fn run_attack(run_index: u64) -> Verdict<Simulation> {
     simulation.set_load_running(false);
     simulation.plan_change(0, PlannedChange::RaiseProtocolVersion);
     set_limits(&mut simulation, 16, 60)?;
+    // The load's first markers complete the migrations, often before it has asked for such an absence.
+    simulation.run_for(WINDOW_MS)?;
+    simulation.request_absences_of_unimported_ids(ValidatorIndex(1));
+    simulation.run_for(WINDOW_MS / 4)?;
     simulation.set_load_running(true);
     for (loss, quota) in [(DiskLoss::Wipe, 400), (DiskLoss::Rollback, 4_000)] {
         simulation.create_backup(ValidatorIndex(0));
