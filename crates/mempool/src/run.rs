@@ -89,11 +89,16 @@ impl Run {
         Self::from_batch(Batch::from_transfers(&transfers).expect("the selection has an index"))
     }
 
+    /// Returns a copy that keeps no quota charged.
+    pub fn to_uncharged(&self) -> Self {
+        Self::from_batch(self.0.batch.clone())
+    }
+
     /// Returns this run with `charge`. If it has a charge already, the result is a copy.
     pub(crate) fn with_charge(&self, charge: Charge) -> Self {
         match self.0.charge.set(charge) {
             Ok(()) => self.clone(),
-            Err(charge) => Self::from_batch(self.0.batch.clone()).with_charge(charge),
+            Err(charge) => self.to_uncharged().with_charge(charge),
         }
     }
 

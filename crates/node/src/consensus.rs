@@ -113,7 +113,7 @@ impl ConsensusLoop {
                         drop(permits);
                     }
                     Command::Submit {
-                        transfers,
+                        runs,
                         configuration,
                         persisted,
                     } => {
@@ -124,7 +124,7 @@ impl ConsensusLoop {
                             now,
                             Input::Submit {
                                 id,
-                                transfers,
+                                runs,
                                 configuration,
                             },
                         );
@@ -233,7 +233,6 @@ impl ConsensusLoop {
                     let _ = persisted.send(());
                 }
             }
-            Action::ReleaseQuota(byte_counts) => sinks.api.release_quota(byte_counts),
             Action::Speculate(block) => drop(sinks.ledger.send(LedgerTask::Speculate(block))),
             Action::PublishExecutionCertificate(certificate) => {
                 sinks.api.publish_execution_certificate(certificate)

@@ -1,24 +1,27 @@
 //! The bounds on a validator's memory, from the limits that its components enforce.
 
-use delmora_api::{CACHED_BLOCK_BYTES, Limits, SKIPPED_REPEAT_BYTES};
+use delmora_api::{Limits, SKIPPED_REPEAT_BYTES};
 use delmora_core::{
-    MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES, get_max_pool_bytes,
+    get_max_block_restoration_bytes, get_max_key_list_bytes, get_max_pool_bytes,
+    get_max_range_sync_bytes,
 };
+use delmora_network::get_max_message_memory_bytes;
 use delmora_persistence::MAX_GROUP_BYTES;
 use delmora_storage::LedgerOptions;
 
-/// Code, stacks, logs, metrics, the buffers of 300 peer links and the network's message budgets.
+/// Code, stacks, logs, metrics and the buffers of 300 peer links.
 /// This one is an allowance, not a limit.
-const FIXED_BYTES: usize = 80 << 20;
+const FIXED_BYTES: usize = 37 << 20;
 
 /// Returns each component's name and bound.
 pub(crate) fn list_memory_budgets(
     limits: &Limits,
     options: &LedgerOptions,
     max_block_bytes: usize,
-) -> [(&'static str, usize); 8] {
+) -> [(&'static str, usize); 9] {
     // The API admits no work while key lists are missing.
-    let key_list_bytes = MAX_KEY_LIST_BYTES + options.index.get_max_load_bytes();
+    let key_list_bytes =
+        get_max_key_list_bytes(max_block_bytes) + options.index.get_max_load_bytes();
     [
         (
             "clients or key lists",
@@ -26,7 +29,7 @@ pub(crate) fn list_memory_budgets(
         ),
         (
             "pending transfers and cached blocks",
-            limits.max_pending_bytes + CACHED_BLOCK_BYTES + SKIPPED_REPEAT_BYTES,
+            limits.max_pending_bytes + limits.get_cached_block_bytes() + SKIPPED_REPEAT_BYTES,
         ),
         ("batch pool", get_max_pool_bytes(max_block_bytes)),
         ("index", options.index.get_max_memory_bytes()),
@@ -37,7 +40,12 @@ pub(crate) fn list_memory_budgets(
         ),
         (
             "block downloads",
-            MAX_RANGE_SYNC_BYTES + MAX_BLOCK_RESTORATION_BYTES,
+            get_max_range_sync_bytes(max_block_bytes)
+                + get_max_block_restoration_bytes(max_block_bytes),
+        ),
+        (
+            "peer messages",
+            get_max_message_memory_bytes(max_block_bytes),
         ),
         ("fixed", FIXED_BYTES),
     ]
@@ -47,7 +55,7 @@ pub(crate) fn list_memory_budgets(
 mod tests {
     use super::*;
 
-    fn list_default_budgets() -> [(&'static str, usize); 8] {
+    fn list_default_budgets() -> [(&'static str, usize); 9] {
         let max_block_bytes = delmora_types::Parameters::new(0).max_block_bytes;
         list_memory_budgets(
             &Limits::default(),

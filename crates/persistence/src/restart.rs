@@ -4,8 +4,9 @@ use std::io;
 use std::path::PathBuf;
 
 use delmora_core::{LogEntry, Now, Record, Replica, Restorer, Setup};
+use delmora_mempool::Run;
 use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalError, WalOptions};
-use delmora_types::{Slot, Transfer};
+use delmora_types::Slot;
 
 use crate::GroupWriter;
 use crate::undecided_filter::UndecidedFilter;
@@ -30,7 +31,7 @@ pub struct Recovered {
     pub replica: Replica,
     pub wal: GroupWriter,
     /// Accepted transfers that are not finalized. The core seals them again.
-    pub pending_transfers: Vec<Transfer>,
+    pub pending_runs: Vec<Run>,
     /// See [`recover_wal`].
     pub is_damaged: bool,
 }
@@ -122,25 +123,25 @@ pub fn recover_replica(
         record_count += 1;
         observe_entry(&entry);
         match entry.record {
-            Record::Submitted(transfers) => filter.add_transfers(transfers, entry.retain_through),
+            Record::Submitted(runs) => filter.add_runs(runs, entry.retain_through),
             record => restorer.replay_record(record),
         }
         if filter.is_group_full() {
-            restorer.restore_transfers(filter.take_undecided());
+            filter.flush_runs(|run, undecided| restorer.restore_run(run, undecided));
         }
     })?;
-    restorer.restore_transfers(filter.take_undecided());
-    let (replica, pending_transfers) = restorer.finish(is_damaged);
+    filter.flush_runs(|run, undecided| restorer.restore_run(run, undecided));
+    let (replica, pending_runs) = restorer.finish(is_damaged);
     tracing::info!(
         archived_slot = %reader.get_last_slot(),
         record_count,
-        pending_transfer_count = pending_transfers.len(),
+        pending_transfer_count = pending_runs.iter().map(Run::get_transfer_count).sum::<usize>(),
         "recovered the data directory"
     );
     Ok(Recovered {
         replica,
         wal,
-        pending_transfers,
+        pending_runs,
         is_damaged,
     })
 }
@@ -222,7 +223,7 @@ mod tests {
         let (mut wal, _) = recover_wal(&directory, &ledger, WalOptions::default(), drop).unwrap();
         let entry = LogEntry {
             retain_through: Slot(delmora_core::RETENTION_SLOTS),
-            record: Record::Submitted(transfers.to_vec()),
+            record: Record::Submitted(Run::from_transfers(&transfers)),
         };
         wal.start_group(WalGroup::new(vec![entry], None, None));
         wal.sync_records().unwrap();
@@ -283,8 +284,8 @@ mod tests {
             |_| {},
         );
         assert_eq!(
-            recovered.unwrap().pending_transfers,
-            transfers[1..=expected_count]
+            recovered.unwrap().pending_runs,
+            Run::from_transfers(&transfers[1..=expected_count])
         );
     }
 }

@@ -1,17 +1,17 @@
 //! Carries requests and responses between the banks and the validators' APIs. Link faults affect
 //! only peers, so a bank reaches a validator that is cut off from them.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
 use delmora_client::failover::{Action, Failure, Request, Response, TransferId};
+use delmora_mempool::Run;
 use delmora_types::api::Impairment;
 use delmora_types::api::SealSchedule;
-use delmora_types::{MemberId, Slot, Transfer, ValidatorIndex};
+use delmora_types::{MemberId, Slot, ValidatorIndex};
 
-use crate::api::{Api, ApiRequest, Caller, Condition, OpenRequest};
+use crate::api::{Admission, Api, ApiRequest, Caller, Condition, OpenRequest};
 use crate::banks::BankTask;
 use crate::queue::{NodeIndex, Task};
 use crate::{Crash, Simulation, cost};
@@ -74,21 +74,17 @@ impl Simulation {
             BankTask::FireTimer(_) => {}
             BankTask::DeliverRequest(validator, caller, request) => {
                 let delay_ms = match &request {
-                    ApiRequest::Submit(transfers) => {
+                    ApiRequest::Submit(runs) => {
                         let processor = &mut self.nodes[validator.to_usize()].processor;
                         let api = &self.banks.apis[validator.to_usize()];
-                        let admitted_count = transfers
-                            .iter()
-                            .filter(|transfer| api.has_capacity(transfer, now_ms))
-                            .count();
-                        let cost_us = cost::get_admission_us(
-                            admitted_count,
-                            transfers.len() - admitted_count,
-                        );
+                        let transfer_count = runs.iter().map(Run::get_transfer_count).sum();
+                        let admitted_count = api.count_unverified(runs);
+                        let cost_us =
+                            cost::get_admission_us(admitted_count, transfer_count - admitted_count);
                         processor.run_admission(
                             now_ms,
                             cost_us / self.scenario.cpu_cost_factor,
-                            transfers.len(),
+                            transfer_count,
                         )
                     }
                     _ => 0,
@@ -140,20 +136,22 @@ impl Simulation {
         let bank = &self.banks.banks[bank];
         let validator = bank.endpoints[endpoint];
         let unresolved = ids.iter().filter_map(|id| bank.transfers.get(id));
-        let mut transfers = unresolved.map(|(transfer, _)| transfer.clone()).collect();
+        let transfers = Vec::from_iter(unresolved.map(|(transfer, _)| transfer.clone()));
         let is_ready = self
             .get_process(validator)
             .is_some_and(|process| process.replica.is_ready());
         if is_ready && !self.is_paused(validator.to_usize()) {
-            self.banks.apis[validator.to_usize()].admit_transfers(
-                &self.chain,
-                &mut transfers,
-                self.queue.now_ms,
-            );
-            if !transfers.is_empty() {
-                self.submit_transfers(validator, transfers);
-            }
+            self.admit_runs(validator, &Run::from_transfers(&transfers));
         }
+    }
+
+    fn admit_runs(&mut self, validator: ValidatorIndex, runs: &[Run]) -> Vec<Admission> {
+        let api = &self.banks.apis[validator.to_usize()];
+        let (admissions, runs) = api.admit_runs(&self.chain, runs, self.queue.now_ms);
+        if !runs.is_empty() {
+            self.submit_runs(validator, runs);
+        }
+        admissions
     }
 
     fn poll_bank(&mut self, index: usize) {
@@ -174,7 +172,8 @@ impl Simulation {
             let request = match request {
                 Request::Submit(ids) => {
                     bank.bundle_unsent(&self.keyring, &ids);
-                    ApiRequest::Submit(ids.iter().map(|id| bank.transfers[id].0.clone()).collect())
+                    let transfers = ids.iter().map(|id| bank.transfers[id].0.clone());
+                    ApiRequest::Submit(Run::from_transfers(&Vec::from_iter(transfers)))
                 }
                 Request::Status => ApiRequest::Status,
                 Request::Proof(slot) => ApiRequest::Proof(slot),
@@ -221,31 +220,17 @@ impl Simulation {
         self.scenario.bank_load.is_some() && node < self.scenario.validator_count
     }
 
-    /// Gives a starting process a new API, with the transfers that its core has `restored`.
-    pub(crate) fn start_api(&mut self, node: NodeIndex, restored: &[Transfer]) {
-        if self.has_api(node) {
-            let mut api = Api::new(self.scenario.get_member_count());
-            (restored.iter()).for_each(|transfer| api.insert_transfer(transfer));
+    /// Gives a starting process a new API, with the runs that its core has `restored`.
+    pub(crate) fn start_api(&mut self, node: NodeIndex, restored: &[Run]) {
+        if node < self.scenario.validator_count {
+            let tip = self.get_running_process(node).executed;
+            let api = Api::new(self.chain.get_state(tip));
+            for run in restored {
+                // Without banks no block is resolved, so the run would never leave the table.
+                let pending = run.select_all().filter(|_| self.has_api(node));
+                api.charge_run(&self.chain, run, pending, self.queue.now_ms);
+            }
             self.banks.apis[node] = api;
-        }
-    }
-
-    pub(crate) fn release_quota(
-        &mut self,
-        node: NodeIndex,
-        byte_counts: BTreeMap<MemberId, usize>,
-    ) {
-        self.get_running_process(node).charged_bytes -= byte_counts.values().sum::<usize>();
-        if self.has_api(node) {
-            self.banks.apis[node].release_quota(byte_counts);
-        }
-    }
-
-    /// Releases an admitted transfer that the core never gets.
-    pub(crate) fn refund_transfer(&mut self, node: NodeIndex, transfer: &Transfer) {
-        if self.has_api(node) {
-            let member = transfer.as_ref().get_debtor_member();
-            self.banks.apis[node].release_quota([(member, transfer.get_pending_size())].into());
         }
     }
 
@@ -304,25 +289,12 @@ impl Simulation {
                 return self.send_response(validator, caller, Ok(response));
             }
             ApiRequest::Proof(slot) => (Condition::Proof(slot), PROOF_POLL_TIMEOUT),
-            ApiRequest::Submit(mut transfers) => {
-                let keys = transfers
-                    .iter()
-                    .map(Transfer::as_ref)
-                    .map(|transfer| (transfer.get_key(), transfer.get_expires_at_ms()))
-                    .collect();
-                let answers = self.banks.apis[node].admit_transfers(
-                    &self.chain,
-                    &mut transfers,
-                    self.queue.now_ms,
-                );
-                if !transfers.is_empty() {
-                    self.submit_transfers(validator, transfers);
-                }
+            ApiRequest::Submit(runs) => {
+                let admissions = self.admit_runs(validator, &runs);
                 let admitted_at_ms = self.read_clocks(node, 0).wall_ms;
                 (
                     Condition::Results {
-                        keys,
-                        answers,
+                        admissions,
                         admitted_at_ms,
                     },
                     POLL_TIMEOUT,

@@ -8,7 +8,8 @@ use delmora_core::message::build_coin_message;
 use delmora_execution::MemoryLedger;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, IdentityState, LeaderSchedule, PermanentRecord, Slot, TransferKey, ValidatorIndex, View,
+    Hash, IdentityState, IndexEntry, LeaderSchedule, PermanentRecord, Slot, TransferKey,
+    ValidatorIndex, View,
 };
 
 use crate::Verdict;
@@ -98,9 +99,14 @@ impl Chain {
         self.answers.applied.len()
     }
 
+    /// Returns the index entry of `key`, if its slot is at or before `last`.
+    pub fn find_entry(&self, key: TransferKey, last: Slot) -> Option<IndexEntry> {
+        (self.ledger.index.get(&key).copied()).filter(|entry| entry.slot <= last)
+    }
+
     /// Returns the slot in which `key` took effect, if that is at or before `last`.
     pub fn find_applied_slot(&self, key: TransferKey, last: Slot) -> Option<Slot> {
-        Some(self.ledger.index.get(&key)?.slot).filter(|slot| *slot <= last)
+        Some(self.find_entry(key, last)?.slot)
     }
 
     /// The identity state at the tip, from protocol version 4 on.

@@ -1,9 +1,9 @@
 //! Starting and stopping validator processes, and what a stop does to the disk.
 
 use delmora_core::{Ingress, LogEntry, Mutation, Now, Record, Replica, Restorer, Setup};
+use delmora_mempool::Run;
 use delmora_persistence::{Finalizer, Recovered, RecoveryError, WalGroup, recover_replica};
 use delmora_storage::{BackgroundTask, WalOptions};
-use delmora_types::Transfer;
 
 use rand::Rng;
 use strum::VariantArray;
@@ -24,7 +24,7 @@ struct Restart {
     replica: Replica,
     files: Option<Files>,
     entries: Vec<LogEntry>,
-    pending_transfers: Vec<Transfer>,
+    pending_runs: Vec<Run>,
     is_damaged: bool,
 }
 
@@ -58,7 +58,7 @@ impl Simulation {
         let Recovered {
             replica,
             wal,
-            pending_transfers,
+            pending_runs,
             is_damaged,
         } = recover_replica(setup, &directory, &ledger, options, now, |entry| {
             entries.push(entry.clone())
@@ -67,7 +67,7 @@ impl Simulation {
             replica,
             files: Some(Files { ledger, wal }),
             entries,
-            pending_transfers,
+            pending_runs,
             is_damaged,
         })
     }
@@ -108,21 +108,23 @@ impl Simulation {
             Restorer::new(setup.clone(), self.chain.get_state(tip), certificate, now);
         for entry in &entries {
             match entry.record.clone() {
-                Record::Submitted(mut transfers) => {
-                    transfers.retain(|item| {
-                        !self.chain.is_applied_through(item.as_ref().get_key(), tip)
-                    });
-                    restorer.restore_transfers(transfers);
+                Record::Submitted(runs) => {
+                    for run in runs {
+                        let undecided = run.select_all().filter(|index| {
+                            !(self.chain).is_applied_through(run.get_transfer(index).get_key(), tip)
+                        });
+                        restorer.restore_run(&run, undecided);
+                    }
                 }
                 record => restorer.replay_record(record),
             }
         }
-        let (replica, pending_transfers) = restorer.finish(false);
+        let (replica, pending_runs) = restorer.finish(false);
         Restart {
             replica,
             files: None,
             entries,
-            pending_transfers,
+            pending_runs,
             is_damaged: false,
         }
     }
@@ -171,7 +173,7 @@ impl Simulation {
             replica,
             files,
             entries,
-            pending_transfers,
+            pending_runs,
             is_damaged,
         } = match self.scenario.uses_real_storage {
             true => self.restart_from_files(node, &setup, now),
@@ -217,12 +219,8 @@ impl Simulation {
             trusted_configuration: self.operators.trusted_configuration,
             is_ledger_retry_scheduled: false,
             checkpoint: None,
-            charged_bytes: pending_transfers
-                .iter()
-                .map(Transfer::get_pending_size)
-                .sum(),
         });
-        self.start_api(node, &pending_transfers);
+        self.start_api(node, &pending_runs);
         self.report_gaps(node);
         self.start_background_tasks(node);
         self.check_all_absences(node)

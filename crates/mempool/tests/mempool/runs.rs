@@ -73,3 +73,19 @@ fn concatenated_runs_equal_the_decoded_batch() {
         );
     }
 }
+
+#[test]
+fn a_stored_list_has_one_element_for_each_single_transfer_and_each_longest_run() {
+    let bundle = sign_bundle((0..9).map(|id| build_body(3, id)));
+    let mut runs = Run::from_transfers(&build_mixed_transfers());
+    runs.extend([to_run(&bundle[..4]), to_run(&bundle[4..])]);
+    let transfers = [build_mixed_transfers(), bundle].concat();
+    let mut bytes = Vec::new();
+    Run::write_list(&runs, &mut bytes).unwrap();
+    assert_eq!(bytes[..4], (131_u32 + 4).to_le_bytes());
+    assert_eq!(
+        Run::read_list(&mut &bytes[..]).unwrap(),
+        Run::from_transfers(&transfers)
+    );
+    assert!(Run::read_list(&mut &bytes[..bytes.len() - 1]).is_err());
+}

@@ -1,8 +1,8 @@
 //! One origin's offer of a batch.
 
+use delmora_mempool::BodyId;
 use delmora_types::{Batch, Slot};
 
-use crate::data::copies::BodyId;
 use crate::message::Envelope;
 
 /// An offer lasts this many slots after its target or its arrival. It exceeds the time in which
