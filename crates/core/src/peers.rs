@@ -11,10 +11,12 @@ use delmora_types::{Slot, ValidatorIndex};
 use crate::clock::ClusterClock;
 use crate::message::{Echo, Health, Status};
 use crate::order_statistics::select_nth_highest;
+use crate::pipeline::MAX_ACTIVE_SLOTS;
 use crate::timing::{self, Timing};
 use crate::validator_table::ValidatorTable;
 use crate::{Committee, Membership, Mutation, Now, PeerReport, Setup};
 
+const MAX_LEADER_LAG_SLOTS: u64 = 2 * MAX_ACTIVE_SLOTS;
 /// The highest protocol version of release 0.4.0.
 const LAST_LEGACY_VERSION: u32 = 3;
 
@@ -26,6 +28,10 @@ struct Peer {
     is_silent: bool,
     /// When it last became silent, isolated or disconnected.
     failed_ms: Option<u64>,
+    /// When it last became responsive after that.
+    recovered_ms: Option<u64>,
+    /// When its latest status arrived, it was too far behind for the live slots to be active (D1).
+    is_lagging: bool,
     /// Its latest report (L8), and when that expires.
     health: (Health, u64),
     /// See [`crate::Report::supported_versions`].
@@ -42,7 +48,7 @@ struct Peer {
     queueing_delay_ms: u64,
     /// As of the last [`Peers::refresh_aggregates`].
     was_responsive: bool,
-    was_declining: bool,
+    was_slow_leader: bool,
 }
 
 impl Peer {
@@ -186,6 +192,7 @@ impl Peers {
         let is_regional = self.is_regional(sender);
         let peer = &mut self.peers[sender];
         peer.status = Some((status, now_ms));
+        peer.is_lagging = status.finalized + MAX_LEADER_LAG_SLOTS < self.honest_finalized;
         self.is_stale = true;
         let Some(echo) = status.echo else {
             return status.is_probe;
@@ -320,12 +327,15 @@ impl Peers {
         let find_from = |offset: u64, excluded| {
             let (head, tail) = members.split_at(offset as usize % members.len().max(1));
             let mut candidates = tail.iter().chain(head).copied();
-            candidates.find(|peer| {
-                Some(*peer) != excluded && !self.is_unreachable(*peer) && !self.is_far_behind(*peer)
-            })
+            candidates.find(|peer| Some(*peer) != excluded && self.can_forward(*peer))
         };
         let first = find_from(offset, None);
         [first, find_from(offset + members.len() as u64 / 2, first)]
+    }
+
+    /// Returns whether `peer` can be a collector or a relay.
+    pub fn can_forward(&self, peer: ValidatorIndex) -> bool {
+        !self.is_unreachable(peer) && !self.is_far_behind(peer)
     }
 
     /// Returns whether live slots are above the window of `peer`, so that it drops their votes and

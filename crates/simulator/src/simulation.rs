@@ -301,6 +301,11 @@ impl Simulation {
     }
 
     /// Returns `None` while `validator` is down.
+    pub fn get_own_event_count(&self, validator: ValidatorIndex, event: Event) -> Option<u64> {
+        Some(self.get_process(validator)?.replica.get_event_count(event))
+    }
+
+    /// Returns `None` while `validator` is down.
     pub fn get_impairment(&self, validator: ValidatorIndex) -> Option<Impairment> {
         self.get_process(validator)?.replica.get_impairment()
     }

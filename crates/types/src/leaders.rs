@@ -27,6 +27,9 @@ impl FailedLeaders {
     pub const RETENTION_SLOTS: u64 = 2_400;
     /// A slot that is later than this was halted, which is not its leaders' failure.
     pub const MAX_SLOT_DELAY_MS: u64 = 5_000;
+    /// A backup's block that is no later than this has waited for no leader's deadline. The leaders
+    /// before it were known to be down, cost nothing, and can lead again as soon as they return.
+    pub const MAX_SKIP_DELAY_MS: u64 = 125;
 
     /// Returns whether `validator` is listed.
     pub fn contains(&self, validator: ValidatorIndex) -> bool {
@@ -100,7 +103,11 @@ impl LeaderSchedule {
             "slots must be consecutive"
         );
         let leaders = &self.slots[0].0;
+        let were_skipped = configuration.get_rules().keeps_skipped_leaders()
+            && header.timestamp_ms <= start_ms.saturating_add(FailedLeaders::MAX_SKIP_DELAY_MS)
+            && leaders.contains(&header.proposer);
         let is_counted = configuration.get_rules().has_execution_summary()
+            && !were_skipped
             && header.timestamp_ms <= start_ms.saturating_add(FailedLeaders::MAX_SLOT_DELAY_MS);
         let failed_count = leaders
             .iter()

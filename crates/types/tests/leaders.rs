@@ -160,6 +160,20 @@ fn a_failed_leader_is_passed_over_from_one_window_later_until_its_failure_expire
 }
 
 #[test]
+fn version_4_passes_over_only_leaders_that_have_delayed_a_slot() {
+    let skip_delay_ms = FailedLeaders::MAX_SKIP_DELAY_MS;
+    for (version, delay_ms, expected_count) in
+        [(3, 0, 15), (4, skip_delay_ms, 16), (4, skip_delay_ms + 1, 15)]
+    {
+        let mut chain = Chain::new(16, Parameters::new(0));
+        chain.genesis = chain.genesis.with_protocol_version(version).unwrap();
+        chain.finalize_slots(128, delay_ms, |leader| leader != 0);
+        let slots = chain.finalize_slots(200, 0, |_| true);
+        assert_eq!(collect_leaders(&slots).len(), expected_count);
+    }
+}
+
+#[test]
 fn at_most_f_leaders_are_passed_over_and_none_after_a_halt() {
     for (delay_ms, expected_count) in [(0, 11), (FailedLeaders::MAX_SLOT_DELAY_MS + 1, 16)] {
         let mut chain = Chain::new(16, Parameters::new(0));

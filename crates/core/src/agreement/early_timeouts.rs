@@ -84,18 +84,18 @@ impl Instance {
         {
             Some(Event::TimedOutFailedLeader)
         } else {
-            (context.peers.declines_to_lead(leader) && !self.has_last_leader(context, view))
+            (context.peers.is_slow_leader(leader) && !self.has_last_leader(context, view))
                 .then_some(Event::TimedOutEarly)
         }
     }
 
-    /// L4, L6: returns whether `view` has the slot's last responsive leader, not counting those that
-    /// decline if another is left. Skipping that leader would cost a coin view.
+    /// L4, L6: returns whether `view` has the slot's last responsive leader, not counting slow
+    /// ones if another is left. Skipping that leader would cost a coin view.
     fn has_last_leader(&self, context: &Context, view: View) -> bool {
         let (leaders, peers) = (context.chain.get_leaders(self.slot), &context.peers);
         let last = (leaders.iter().enumerate())
             .filter(|(_, leader)| peers.is_responsive(**leader))
-            .max_by_key(|(_, leader)| !peers.declines_to_lead(**leader));
+            .max_by_key(|(_, leader)| !peers.is_slow_leader(**leader));
         last.is_some_and(|(index, _)| index == view.0 as usize)
     }
 

@@ -30,14 +30,6 @@ struct BlockSize {
     byte_count: usize,
 }
 
-/// A view that did not decide its slot, and in which this validator waited.
-#[derive(Clone, Copy)]
-pub(crate) struct FailedView {
-    pub leader: ValidatorIndex,
-    /// The failure detector (L7) found the leader unreachable at about that time.
-    pub was_unreachable: bool,
-}
-
 #[derive(Default)]
 struct Failures {
     score: u64,
@@ -54,7 +46,7 @@ pub(crate) struct Suspects {
     /// The `f` leaders with the highest scores, and among equals those that failed last.
     leaders: Vec<ValidatorIndex>,
     /// Of the slots that are certified and not delivered.
-    failed_views: BTreeMap<Slot, Vec<FailedView>>,
+    failed_leaders: BTreeMap<Slot, Vec<ValidatorIndex>>,
     recent_sizes: VecDeque<BlockSize>,
     max_timestamp_ms: Option<u64>,
     /// The last slot whose views the latest halt may have timed out.
@@ -79,8 +71,8 @@ impl Suspects {
         self.recent_sizes.clear();
     }
 
-    pub fn set_failed_views(&mut self, slot: Slot, views: Vec<FailedView>) {
-        self.failed_views.insert(slot, views);
+    pub fn set_failed_leaders(&mut self, slot: Slot, leaders: Vec<ValidatorIndex>) {
+        self.failed_leaders.insert(slot, leaders);
     }
 
     /// Records the next block of the chain, whose slot has `leader_count` leader views. With 0, none counts.
@@ -89,23 +81,25 @@ impl Suspects {
         certified: &CertifiedBlock,
         leader_count: usize,
         max_faults: usize,
+        is_recovering: impl Fn(ValidatorIndex) -> bool,
     ) {
         let CertifiedBlock { block, certificate } = certified;
         let header = block.get_header();
-        let failed = (self.failed_views.remove(&header.slot)).filter(|_| leader_count > 0);
-        self.failed_views.retain(|slot, _| *slot > header.slot);
+        let failed = (self.failed_leaders.remove(&header.slot)).filter(|_| leader_count > 0);
+        self.failed_leaders.retain(|slot, _| *slot > header.slot);
         self.record_deciding_view((certificate.view.0 as usize) < leader_count);
         self.record_failed_views(
             header.slot,
             header.timestamp_ms,
             &failed.unwrap_or_default(),
+            &is_recovering,
         );
         let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),
             byte_count: block.get_byte_size(),
         };
-        self.record_size(header.slot, size);
+        self.record_size(header.slot, size, is_recovering);
         self.select_suspects(header.slot, max_faults);
     }
 
@@ -116,22 +110,35 @@ impl Suspects {
         };
     }
 
-    fn record_size(&mut self, slot: Slot, size: BlockSize) {
-        if let Some(leader) = self.add_size(size) {
+    fn record_size(
+        &mut self,
+        slot: Slot,
+        size: BlockSize,
+        is_recovering: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        if let Some(leader) = self.add_size(size)
+            && !(is_recovering(leader) && self.try_record_crash(slot, leader))
+        {
             self.add_failure(slot, leader, 1);
         }
     }
 
-    fn record_failed_views(&mut self, slot: Slot, timestamp_ms: u64, views: &[FailedView]) {
+    fn record_failed_views(
+        &mut self,
+        slot: Slot,
+        timestamp_ms: u64,
+        leaders: &[ValidatorIndex],
+        is_recovering: impl Fn(ValidatorIndex) -> bool,
+    ) {
         let previous_ms = self.max_timestamp_ms.unwrap_or(timestamp_ms);
         self.max_timestamp_ms = Some(previous_ms.max(timestamp_ms));
         if timestamp_ms.saturating_sub(previous_ms) > FailedLeaders::MAX_SLOT_DELAY_MS {
             self.halted_through = slot + EARLY_TIMEOUT_SLOTS;
         }
         if slot > self.halted_through {
-            for view in views {
-                if !(view.was_unreachable && self.try_record_crash(slot, view.leader)) {
-                    self.add_failure(slot, view.leader, FAILED_VIEW_WEIGHT);
+            for &leader in leaders {
+                if !(is_recovering(leader) && self.try_record_crash(slot, leader)) {
+                    self.add_failure(slot, leader, FAILED_VIEW_WEIGHT);
                 }
             }
         }
@@ -221,11 +228,8 @@ mod tests {
 
     /// Records that `leaders` failed in `slot`, whose block is stamped `delay_ms` late. Returns the suspects for `f` = 2.
     fn fail_views(suspects: &mut Suspects, slot: u64, delay_ms: u64, leaders: &[u16]) -> Vec<u16> {
-        let views = Vec::from_iter(leaders.iter().map(|leader| FailedView {
-            leader: ValidatorIndex(*leader),
-            was_unreachable: false,
-        }));
-        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &views);
+        let leaders = Vec::from_iter(leaders.iter().copied().map(ValidatorIndex));
+        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &leaders, |_| false);
         suspects.select_suspects(Slot(slot), 2);
         Vec::from_iter((0..7).filter(|index| suspects.contains(ValidatorIndex(*index))))
     }
@@ -263,7 +267,7 @@ mod tests {
                 batch_count,
                 byte_count: batch_count,
             };
-            suspects.record_size(Slot(slot), size);
+            suspects.record_size(Slot(slot), size, |_| false);
         }
         assert!(suspects.failures.contains_key(&ValidatorIndex(0)));
         assert_eq!(fail_views(suspects, 11, 0, &[]), [1, 2]);
@@ -283,14 +287,11 @@ mod tests {
     #[test]
     fn only_the_second_crash_within_the_retention_makes_a_suspect() {
         let suspects = &mut Suspects::default();
-        let view = FailedView {
-            leader: ValidatorIndex(0),
-            was_unreachable: true,
-        };
+        let leader = ValidatorIndex(0);
         for (slot, is_suspect) in [(1, false), (2, false), (2_401, false), (2_420, true)] {
-            suspects.record_failed_views(Slot(slot), 0, &[view]);
+            suspects.record_failed_views(Slot(slot), 0, &[leader], |_| true);
             suspects.select_suspects(Slot(slot), 2);
-            assert_eq!(suspects.contains(view.leader), is_suspect, "slot {slot}");
+            assert_eq!(suspects.contains(leader), is_suspect, "slot {slot}");
         }
     }
 

@@ -34,7 +34,7 @@ impl HealthReporter {
         let impairment = if own.is_isolated {
             Some(Impairment::Isolated)
         } else {
-            (peers.declines_to_lead(context.own_index)).then_some(Impairment::SlowDisk)
+            (peers.has_slow_disk(context.own_index)).then_some(Impairment::SlowDisk)
         };
         if std::mem::replace(&mut self.impairment, impairment) != impairment {
             match impairment {

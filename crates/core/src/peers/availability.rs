@@ -85,13 +85,15 @@ impl Peers {
 
         let mut has_changed = was_reachable != self.is_quorum_reachable();
         for &index in self.membership.get_active() {
-            let current = (self.is_responsive(index), self.declines_to_lead(index));
+            let current = (self.is_responsive(index), self.is_slow_leader(index));
             let peer = &mut self.peers[index];
-            has_changed |= (peer.was_responsive, peer.was_declining) != current;
+            has_changed |= (peer.was_responsive, peer.was_slow_leader) != current;
             if peer.was_responsive && !current.0 {
                 peer.failed_ms = Some(self.now_ms);
+            } else if !peer.was_responsive && current.0 {
+                peer.recovered_ms = peer.failed_ms.and(Some(self.now_ms));
             }
-            (peer.was_responsive, peer.was_declining) = current;
+            (peer.was_responsive, peer.was_slow_leader) = current;
         }
         has_changed
     }
@@ -136,8 +138,20 @@ impl Peers {
         self.peers[peer].failed_ms
     }
 
+    /// L6: returns whether `peer` is unreachable, or has been so recently that it may still be catching up.
+    pub fn is_recovering(&self, peer: ValidatorIndex) -> bool {
+        self.is_unreachable(peer)
+            || (self.peers[peer].recovered_ms)
+                .is_some_and(|recovered_ms| self.now_ms < recovered_ms + timing::RECOVERY_MS)
+    }
+
+    /// L4: returns whether a backup would probably be quicker than `leader`, which may be this validator.
+    pub fn is_slow_leader(&self, leader: ValidatorIndex) -> bool {
+        self.has_slow_disk(leader) || self.peers[leader].is_lagging
+    }
+
     /// L8: returns whether `validator` reports a slow disk. If over `f` do, every quorum has one, and no report counts.
-    pub fn declines_to_lead(&self, validator: ValidatorIndex) -> bool {
+    pub fn has_slow_disk(&self, validator: ValidatorIndex) -> bool {
         self.get_health(validator).is_disk_slow
             && self.slow_disk_count <= self.committee.get_max_faults()
     }

@@ -46,8 +46,8 @@ impl Replica {
             if let Some(sample) = instance.get_overrun(context, certificate.view) {
                 (context.view_durations).add_sample(sample, context.committee.get_max_faults());
             }
-            let failed_views = instance.list_failed_views(context, certificate.view);
-            context.suspects.set_failed_views(slot, failed_views);
+            let failed_leaders = instance.list_failed_leaders(context, certificate.view);
+            context.suspects.set_failed_leaders(slot, failed_leaders);
             let escalation_ms = context.get_timing().get_escalation_delay_ms();
             if instance.get_active_ms(context) > Some(escalation_ms) && !context.is_behind() {
                 context.last_late_slot = context.last_late_slot.max(Some(slot));

@@ -93,6 +93,52 @@ fn a_region_that_is_cut_off_in_either_direction_reports_it_and_is_skipped() -> V
     Ok(())
 }
 
+/// Runs for `duration_ms`, and returns how many batches each of `validators` has relayed in that time.
+fn count_relayed(
+    simulation: &mut Simulation,
+    validators: ValidatorSet,
+    duration_ms: u64,
+) -> Verdict<Vec<u64>> {
+    let get_count = |simulation: &Simulation, validator| {
+        (simulation.get_own_event_count(validator, Event::BatchRelayed)).unwrap()
+    };
+    let earlier = Vec::from_iter(validators.iter().map(|index| get_count(simulation, index)));
+    simulation.run_for(duration_ms)?;
+    Ok((validators.iter().zip(earlier))
+        .map(|(validator, count)| get_count(simulation, validator) - count)
+        .collect())
+}
+
+#[test]
+fn relays_share_the_load_while_neighbours_are_down_and_returned_validators_relay_and_lead()
+-> Verdict {
+    let mut simulation = start_network(Scenario::new_reference(1, 24), 2_000)?;
+    let region = simulation.get_scenario().get_region_validators(0);
+    let require_even_load = |counts: Vec<u64>| {
+        let mean = counts.iter().sum::<u64>() / counts.len() as u64;
+        let is_even = (counts.iter()).all(|count| (mean / 2..=3 * mean / 2).contains(count));
+        assert!(mean > 0 && is_even, "{counts:?}");
+    };
+    let frozen: ValidatorSet = region.iter().take(4).collect();
+    let pause = simulation.start_fault(Fault::Pause(frozen))?;
+    simulation.run_for(1_000)?;
+    require_even_load(count_relayed(&mut simulation, region - frozen, 2_000)?);
+    // The schedule would pass over failed leaders from one window later.
+    simulation.set_load_running(false);
+    simulation.run_for(20_000)?;
+    simulation.end_fault(pause)?;
+    simulation.set_load_running(true);
+    simulation.run_for(3_000)?;
+    require_even_load(count_relayed(&mut simulation, region, 2_000)?);
+    simulation.set_load_running(false);
+    let blocks = list_blocks(&mut simulation, 15_000)?;
+    assert!(blocks.iter().all(|(view, _)| *view == View(0)));
+    // The onset may have delayed a slot, whose leader is then passed over.
+    let proposers: ValidatorSet = blocks.iter().map(|(_, proposer)| *proposer).collect();
+    assert!((frozen - proposers).len() <= 1, "{proposers:?}");
+    Ok(())
+}
+
 #[test]
 fn all_report_a_halt_and_its_end() -> Verdict {
     let mut simulation = start_wide_area_network()?;

@@ -7,6 +7,7 @@ use delmora_types::{Hash, Slot, ValidatorIndex};
 use super::Fetch;
 use crate::chain::iter_slots;
 use crate::context::Context;
+use crate::data::RelayCandidates;
 use crate::data::{DataStore, Pool};
 use crate::message::{Item, MAX_BLOCK_BATCHES};
 use crate::outbox::Outbox;
@@ -63,7 +64,8 @@ fn select_repairer(context: &Context, slot: Slot, item: Item) -> Option<Validato
         Item::Certificate | Item::Manifest(_) => slot.0,
     };
     let members = context.membership.get_region_members(context.own_index);
-    context.select_relays(members, offset)[0].filter(|repairer| *repairer != context.own_index)
+    RelayCandidates::new(context, members).select_pair(offset)[0]
+        .filter(|repairer| *repairer != context.own_index)
 }
 
 /// Returns a peer of each of the two nearest other regions, which hold a batch that only the own region's
@@ -72,7 +74,7 @@ fn select_remote_peers(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
     let offset = slot.0 + context.membership.get_location(context.own_index).1 as u64;
     let mut peers: Vec<_> = (context.committee.get_regions().iter())
         .filter(|members| !members.contains(&context.own_index))
-        .filter_map(|members| context.select_relays(members, offset)[0])
+        .filter_map(|members| RelayCandidates::new(context, members).select_pair(offset)[0])
         .collect();
     peers.sort_by_key(|peer| context.peers.get_round_trip_ms(*peer));
     peers.truncate(if context.get_timing().is_congested() {

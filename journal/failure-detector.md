@@ -1,0 +1,46 @@
+# The failure detector
+
+## Problem
+
+Silence counted only after a status period and 250 ms, which is 2.25 s at 100 validators, and a leader's beacon was 900 ms old when its slot began. Each frozen leader of that time cost a deadline, one after the other.
+A validator that heard nothing still sent beacons, and so did one with a slow disk. Nobody told the banks.
+
+The benchmarks hid most of it: every `--seed` shared one genesis, and so one order of leaders. The genesis now follows the seed. `delmora bench` already dealt its keys from the seed.
+
+## Options
+
+Message counts are calculated for 100 validators, of about 86,000 a second.
+
+| Option | Verdict |
+|---|---|
+| Heartbeats to all | 200,000 a second |
+| The design's: one missed heartbeat makes everybody probe everybody | At 1% loss 60 heartbeats a second are late, so the rounds never stop: 23% more messages, and a hundred links falsely silent in each |
+| An alarm names the peer, and two alarms make each validator probe only that peer (chosen) | A false alarm costs 100 messages, and a false silence needs three late links at once. About 80 ms slower than the design's round |
+| Trust two alarms without a probe | Two faulty watchers could have any leader skipped |
+| The expected proposer sends heartbeats to all | Not built. The prototype lost 6 ms of healthy latency to it, and for the slot in flight the deadline is as quick |
+| Watchers fixed by index | Validators must then agree on who is down. Instead a heartbeat states when the next is due, so the sender chooses alone, and release 0.4.0 needs no exception |
+| A new message as the probe | A status that asks for a status already exists, and release 0.4.0 answers it |
+
+A watcher also learns its peer's longest recent gap between heartbeats. That covers retransmissions and the scheduling delays of a saturated machine with one rule, and stops a faulty peer from causing alarms by being late.
+
+## Who is blamed
+
+A returned region stayed suspects (L6) and failed leaders (S6) for 2,400 slots, although skipping a leader that is known to be down costs nothing. Both now count only a view that delayed its slot.
+L6 uses the validator's own wait, and excuses one crash in 2,400 slots, so a leader that feigns crashes gains one deadline. S6 uses the backup's timestamp, in version 4 only.
+A faulty backup can thus keep a colleague in the schedule, where L6 still skips it. The one to three validators whose views were in flight at an onset are still passed over for 2,400 slots.
+
+Relays were "the first usable validator from an index on", so the successor of eight frozen neighbours carried nine shares. They are now drawn from the usable ones.
+
+**Why a quarter of the slots of four validators used a backup view.** RESULT4
+
+## Wrong guesses and failures
+
+- The first version had 10% more messages in one second of two. All validators broadcast a status when their rejoin ends, which restarted the period, and only the beacons had spread them out again. The period now keeps its phase.
+- A slow disk was measured for each request. A request that joins a running fsync looked fast, so the verdict never settled. It is now the oldest request of each fsync.
+- `gray-failure` stalled for 1,046 ms when a leader was cut off halfway through sending its proposal. The 14 validators without it timed out early, which is too few to join, and the other 61 waited for their deadlines. Such a timeout now goes to all.
+- `echo-delayer` rose from 586 to 606 ms, since the mock's own echoes are older without beacons. The seal time now counts a proposer's round trip only up to the farthest validator's.
+- Two mutation tests detected their mutation by chance. In one the attacker had left the schedule at slot 243, and no crash replaced it in the list any more. Both now provoke their case.
+
+## Measurements
+
+RESULTS
