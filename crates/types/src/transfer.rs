@@ -207,6 +207,12 @@ impl TransferBody {
     }
 }
 
+/// Sets `expires_at_ms` of the encoded `body` to 0.
+#[inline]
+pub(crate) fn clear_expiry(body: &mut [u8]) {
+    body[EXPIRY_OFFSET..TEXT_OFFSET].fill(0);
+}
+
 pub(crate) fn build_transfer_message(network_id: &Hash, body: &[u8]) -> Vec<u8> {
     build_signed_message(TRANSFER_DOMAIN, &[&network_id.0, body])
 }
@@ -422,11 +428,13 @@ impl<'a> TransferRef<'a> {
     }
 
     /// See [`TransferBody::creditor_member`].
+    #[inline]
     pub fn get_creditor_member(self) -> MemberId {
         MemberId(u32::from_be_bytes(self.read_array(CREDITOR_MEMBER_OFFSET)))
     }
 
     /// See [`TransferBody::amount_minor`].
+    #[inline]
     pub fn get_amount_minor(self) -> u64 {
         u64::from_be_bytes(self.read_array(AMOUNT_OFFSET))
     }
