@@ -168,15 +168,16 @@ impl Outbox {
 
     /// Releases the actions of every request through `id`, preceded by the watermark (R6).
     pub fn release_actions(&mut self, id: SyncId, now_ms: u64) {
-        let (mut actions, mut first_signed_ms) = (Vec::new(), None);
+        let (mut actions, mut has_signed_record) = (Vec::new(), false);
+        let oldest_ms = self.pending_syncs.front().map(|sync| sync.requested_ms);
         while let Some(pending) = self.pending_syncs.pop_front_if(|pending| pending.id <= id) {
             self.observe_stage(Stage::Fsync, now_ms - pending.requested_ms);
-            // A request without a signed record may have had nothing to write.
-            first_signed_ms = first_signed_ms.or(pending.watermark.map(|_| pending.requested_ms));
+            has_signed_record |= pending.watermark.is_some();
             self.durable_watermark = pending.watermark.or(self.durable_watermark);
             actions.extend(pending.actions);
         }
-        if let Some(requested_ms) = first_signed_ms {
+        // Other requests may have had nothing to write.
+        if let Some(requested_ms) = oldest_ms.filter(|_| has_signed_record) {
             self.disk_monitor.record_sync(requested_ms, now_ms);
         }
         // The order of recipients is the order of writes, so it is kept.

@@ -130,15 +130,21 @@ fn the_four_leaders_of_a_slot_are_from_four_regions() {
     }
 }
 
+/// In version 4 a backup decides one bit, as a leader does by failing: whether its block is late.
 #[test]
 fn the_contents_of_a_timely_block_do_not_change_the_leaders() {
-    let chain = Chain::new(16, Parameters::new(0));
-    let [first, second] = [0, 1_999].map(|delay_ms| {
-        chain
-            .clone()
-            .finalize_slots(300, delay_ms, |leader| leader > 1)
-    });
-    assert_eq!(first, second);
+    let skip_delay_ms = FailedLeaders::MAX_SKIP_DELAY_MS;
+    for (version, delays_ms) in [
+        (3, [0, 1_999]),
+        (4, [0, skip_delay_ms]),
+        (4, [skip_delay_ms + 1, 1_999]),
+    ] {
+        let mut chain = Chain::new(16, Parameters::new(0));
+        chain.genesis = chain.genesis.with_protocol_version(version).unwrap();
+        let [first, second] = delays_ms
+            .map(|delay_ms| (chain.clone()).finalize_slots(300, delay_ms, |leader| leader > 1));
+        assert_eq!(first, second);
+    }
 }
 
 #[test]
@@ -162,9 +168,11 @@ fn a_failed_leader_is_passed_over_from_one_window_later_until_its_failure_expire
 #[test]
 fn version_4_passes_over_only_leaders_that_have_delayed_a_slot() {
     let skip_delay_ms = FailedLeaders::MAX_SKIP_DELAY_MS;
-    for (version, delay_ms, expected_count) in
-        [(3, 0, 15), (4, skip_delay_ms, 16), (4, skip_delay_ms + 1, 15)]
-    {
+    for (version, delay_ms, expected_count) in [
+        (3, 0, 15),
+        (4, skip_delay_ms, 16),
+        (4, skip_delay_ms + 1, 15),
+    ] {
         let mut chain = Chain::new(16, Parameters::new(0));
         chain.genesis = chain.genesis.with_protocol_version(version).unwrap();
         chain.finalize_slots(128, delay_ms, |leader| leader != 0);

@@ -92,14 +92,23 @@ impl FailureDetector {
                 && (first_sender != sender || age_ms >= timing::ALARM_REPEAT_DELAY_MS / 2)
         });
         if is_second {
-            self.start_probe(context, peer, context.peers.get_round_trip_ms(peer));
+            // No view ends sooner if the quorum's last member is found silent, so a mistake is the only risk.
+            let delay_ms = match context.peers.has_spare_voter() {
+                true => 0,
+                false => timing::RETRANSMISSION_MS,
+            };
+            self.start_probe(
+                context,
+                peer,
+                context.peers.get_round_trip_ms(peer) + delay_ms,
+            );
         } else {
             self.peers[peer].alarm = Some((sender, now_ms));
         }
     }
 
-    /// Does nothing if `peer` is silent, disconnected, or has not answered the last probe yet.
-    fn start_probe(&mut self, context: &Context, peer: ValidatorIndex, round_trip_ms: u64) {
+    /// The answer is due after `wait_ms` and the slack. Does nothing if `peer` is silent, disconnected, or has not answered the last probe yet.
+    fn start_probe(&mut self, context: &Context, peer: ValidatorIndex, wait_ms: u64) {
         let (peers, state) = (&context.peers, &mut self.peers[peer]);
         let Some(last_message_ms) = peers.get_last_message_ms(peer) else {
             return;
@@ -112,7 +121,7 @@ impl FailureDetector {
         let now_ms = context.now.monotonic_ms;
         state.probe = Some(Probe {
             last_message_ms,
-            deadline_ms: now_ms + round_trip_ms + peers.get_timing().get_probe_slack_ms(),
+            deadline_ms: now_ms + wait_ms + peers.get_timing().get_probe_slack_ms(),
         });
         self.unsent_probes.push(peer);
         self.schedule_check(context, now_ms);
@@ -190,7 +199,9 @@ impl FailureDetector {
             (self.peers[peer].probe).take_if(|probe| probe.last_message_ms != last_message_ms);
             let status_due_ms = (last_message_ms + status_timeout_ms).max(earliest_ms);
             if status_due_ms <= now_ms {
-                self.start_probe(context, peer, context.peers.get_round_trip_ms(peer));
+                // Only this link has been late, so it may be retransmitting.
+                let wait_ms = context.peers.get_round_trip_ms(peer) + timing::RETRANSMISSION_MS;
+                self.start_probe(context, peer, wait_ms);
             }
             let due_ms = (self.peers[peer].probe)
                 .map_or(status_due_ms, |probe| probe.deadline_ms.max(earliest_ms));

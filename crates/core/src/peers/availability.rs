@@ -103,6 +103,11 @@ impl Peers {
         self.quorum_reachable_since_ms.is_some()
     }
 
+    /// Returns whether this validator hears more than a quorum.
+    pub fn has_spare_voter(&self) -> bool {
+        self.count_validators(|peer| self.is_heard(peer)) > self.committee.get_quorum()
+    }
+
     /// Returns the time from which silence is evidence against a peer. It is not without a quorum,
     /// nor just after a heal or a pause, when the messages of live peers are still arriving.
     pub fn get_stable_from_ms(&self) -> Option<u64> {
