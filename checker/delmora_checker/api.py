@@ -215,6 +215,23 @@ class RecordingClient:
             return frames
         return []
 
+    async def fetch_settlement_status(self, validator: int) -> Json | None:
+        """It only selects further requests, so it is not recorded."""
+        with self._record_failure(validator, path := "/v1/settlement"):
+            return await self._read_json(validator, path)
+        return None
+
+    async def submit_agent_record(self, validator: int, record: Json, signature: bytes) -> None:
+        body = aiohttp.JsonPayload({"type": "settlement", "record": record, "signature": signature.hex()})
+        with self._record_failure(validator, path := "/v1/configuration/records"):
+            await self._read_json(validator, path, body)
+
+    async def fetch_account(self, validator: int, member: int, cycle: int, min_slot: int) -> None:
+        path = f"/v1/members/{member}/account?cycle={cycle}&min_slot={min_slot}"
+        request = {"sent_ms": get_time_ms(), "member": member, "cycle": cycle, "min_slot": min_slot}
+        with self._record_failure(validator, path):
+            self._write("account", validator, **request, body=await self._read_json(validator, path))
+
     async def fetch_block(self, validator: int, slot: int) -> None:
         path = f"/v1/blocks/{slot}"
         sent_ms = get_time_ms()

@@ -38,7 +38,7 @@ async def audit_validator(
     while True:
         transfers.append(workload.create_transfer(id=generate_uuid7(get_time_ms())))
         results = await client.submit_transfers(validator, transfers[-1:], SUBMIT_TIMEOUT_MS)
-        if results and results[0]["status"] == "finalized":
+        if results and results[0]["status"] in ("finalized", "limit_exceeded"):
             break
         await asyncio.sleep(RETRY_DELAY_S)
     for start in range(0, len(transfers), CONCURRENT_LOOKUPS):

@@ -24,7 +24,7 @@ T = TypeVar("T")
 
 STATUSES = (
     *("finalized", "conflict", "expired", "rejected", "pending", "overloaded", "unknown", "indeterminate"),
-    *("cancelled", "over_quota", "unmigrated"),
+    *("cancelled", "over_quota", "unmigrated", "limit_exceeded"),
 )
 WHOLE_ID_TAG = 2
 ROW_TAG = 2

@@ -22,6 +22,7 @@ from .encodings import (
 )
 from .execution import compute_committed_chain_hash
 from .identity import DEFAULT_QUOTA
+from .settlement import compute_initial_settlement_hash
 
 PARAMETERS = struct.Struct(">QQQQIQ")
 PARAMETER_NAMES = (
@@ -38,6 +39,8 @@ def encode_network_fields(document: Json) -> bytes:
     data = PARAMETERS.pack(*(document["parameters"][name] for name in PARAMETER_NAMES))
     if (quota := document["parameters"].get("permanent_id_quota")) is not None:
         data += quota.to_bytes(8)
+    if settlement := document["parameters"].get("settlement"):
+        data += compute_initial_settlement_hash(settlement)
     data += bytes.fromhex(document["coin_public_key"]) + len(document["validators"]).to_bytes(4)
     for validator in document["validators"]:
         data += bytes.fromhex(validator["public_key"] + validator["coin_public_share"])

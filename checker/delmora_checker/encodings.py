@@ -28,6 +28,7 @@ class Outcome(IntEnum):
     MARKED = 5
     OVER_QUOTA = 6
     UNMIGRATED = 7
+    LIMIT_EXCEEDED = 8
 
 
 class Domain(Enum):
@@ -48,6 +49,12 @@ class Domain(Enum):
     ABSENCES = "delmora/v2/absences"
     RENEWAL_ID = "delmora/v4/renewal-id"
     MIGRATED_ID = "delmora/v4/migrated-id"
+    CHANGE = "delmora/v2/change"
+    EXPIRING_CHANGE = "delmora/v3/change"
+    APPROVAL = "delmora/v2/approval"
+    INITIAL_SETTLEMENT = "delmora/v4/initial-settlement"
+    AGENT_RECORD = "delmora/v4/agent-record"
+    ACCOUNT = "delmora/v4/account"
 
     @property
     def tag(self) -> bytes:

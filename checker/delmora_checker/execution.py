@@ -71,11 +71,14 @@ def compute_block_salt(transfers: Iterable[SignedBody]) -> bytes:
     return compute_hash(Domain.BLOCK_SALT.tag + b"".join(next(run).signature for _, run in runs))
 
 
-def compute_statements_root(heads: dict[int, bytes], salt_seed: bytes | None) -> bytes:
+def compute_statements_root(
+    heads: dict[int, bytes], salt_seed: bytes | None, account_hashes: dict[int, bytes] | None = None
+) -> bytes:
     """`heads` is in ascending order of member. `salt_seed` exists from protocol version 3 on."""
     leaves = []
     for member, head in heads.items():
-        leaves.append(compute_statement_leaf(member, head))
+        leaf = compute_statement_leaf(member, head)
+        leaves.append(compute_hash(b"\x08" + leaf + account_hashes[member]) if account_hashes else leaf)
         if salt_seed:
             leaves.append(compute_hash(b"\x0e" + salt_seed + member.to_bytes(4)))
     return compute_merkle_root(leaves, b"\x08")

@@ -94,6 +94,8 @@ def get_claimed_slot(event: Json) -> int:
         case "statement":
             proofs = [frame["proof"]["slot_proof"] for frame in event["frames"] if "proof" in frame]
             return int(max([event["to_slot"], *(proof["header"]["slot"] for proof in proofs)]))
+        case "account":
+            return int(event["body"]["slot_proof"]["header"]["slot"])
         case "proof" | "slot_proof" | "time_search":
             return int(event["body"].get("header", event["body"])["slot"])
     return 0

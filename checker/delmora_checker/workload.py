@@ -10,6 +10,7 @@ from pathlib import Path
 
 from nacl.signing import SigningKey
 
+from .agent import Agent
 from .api import RecordingClient
 from .configuration import get_protocol_version
 from .encodings import Domain, Json, decode_transfer
@@ -22,7 +23,7 @@ RESEND_TIMEOUT_MS = 1000
 BANK_COUNT = 4
 MAX_BUNDLE_SIZE = 12
 VALIDATORS_PER_BANK = 3
-DEFINITE_STATUSES = ("finalized", "conflict", "cancelled", "expired", "over_quota")
+DEFINITE_STATUSES = ("finalized", "conflict", "cancelled", "expired", "over_quota", "limit_exceeded")
 
 
 def generate_uuid7(time_ms: int) -> str:
@@ -53,6 +54,7 @@ class Workload:
         self.window_ms = client.genesis.deduplication_window_ms
         self.client = client
         self.banks = [Bank(deque(self._choose_validators(VALIDATORS_PER_BANK))) for _ in range(BANK_COUNT)]
+        self.agent = Agent(client, network_directory, self.member)
         client.writer.write_event("workload", member=self.member)
 
     def create_transfer(self, **fields: object) -> Json:
@@ -103,6 +105,8 @@ class Workload:
             self._submit_racing_attempts: 30 * self.has_markers(),
             self._renew_expired_id: 10 * self.has_markers(),
             self._submit_to_all_validators: 1,
+            self._submit_other_currency: 10 * bool(self.agent.key),
+            self.agent.run_random_operation: 30 * bool(self.agent.key),
             self._look_up_earlier_transfer: 30,
         }
         await random.choices(list(weights), list(weights.values()))[0]()
@@ -158,6 +162,9 @@ class Workload:
 
     async def _submit_fresh(self) -> None:
         await self._submit([[self.create_transfer() for _ in range(random.randint(1, 2))]])
+
+    async def _submit_other_currency(self) -> None:
+        await self._submit([[self.create_transfer(currency=random.choice(["USD", "CHF"]))]])
 
     async def _submit_to_three_validators(self) -> None:
         await self._submit([[self.create_transfer()]] * 3)

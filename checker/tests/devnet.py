@@ -107,6 +107,17 @@ class Devnet:
         (self.directory / "devnet.json").unlink(missing_ok=True)
         self.start_network(deduplication_window_ms)
 
+    def apply_change(self, proposal: Path, *operations: object) -> None:
+        """Proposes `operations` in the file `proposal`, approves them with every key and submits them."""
+        network = ("--devnet", self.directory)
+        description = run_delmora("configuration", "propose", *network, *operations, "--output", proposal)
+        approval = ("configuration", "approve", proposal, *network)
+        change_hash = description.partition("\nchange_hash ")[2].split()[0]
+        for key_file in self.directory.glob("validator-*/validator-key.json"):
+            run_delmora(*approval, "--key-file", key_file, "--change-hash", change_hash)
+        approvals = proposal.parent.glob(f"{proposal.stem}.approval-*.json")
+        run_delmora("configuration", "submit", *network, proposal, *approvals)
+
     def delete_runtime_records(self) -> None:
         """After a kill of all validators, this models a boot of their hosts."""
         if (genesis_file := self.directory / "genesis.json").exists():

@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from devnet import BINARY, CHECKER, VALIDATOR_COUNT, Devnet, run_checker, run_delmora, wait_until
+from devnet import BINARY, CHECKER, VALIDATOR_COUNT, Devnet, run_checker, wait_until
 
 from delmora_checker.disk import STAGED_BATCH_TAG, TABLE_BYTES, find_stored_slots, read_wal_payloads
 from delmora_checker.durability import parse_blocks
@@ -163,23 +163,7 @@ def test_promises_hold_across_the_switch_to_version_4(devnet: Devnet, tmp_path: 
     devnet.wait_for_slots(80)
     wait_for_events(VERSION_3_EVENTS)
 
-    network = ("--devnet", devnet.directory)
-    description = run_delmora(
-        "configuration", "propose", *network, "--protocol-version", 4, "--output", proposal
-    )
-    change_hash = description.partition("\nchange_hash ")[2].split()[0]
-    for key_file in devnet.directory.glob("validator-*/validator-key.json"):
-        run_delmora(
-            "configuration",
-            "approve",
-            proposal,
-            *network,
-            "--key-file",
-            key_file,
-            "--change-hash",
-            change_hash,
-        )
-    run_delmora("configuration", "submit", *network, proposal, *tmp_path.glob("switch.approval-*.json"))
+    devnet.apply_change(proposal, "--protocol-version", 4)
     wait_for_events(MIGRATION_EVENTS)
     # After a window, only the imports remember the ids of version 3.
     devnet.wait_for_slots(100)

@@ -4,8 +4,9 @@ import struct
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import NamedTuple
 
-from ..batches import compute_batch_digest, split_batch
+from ..batches import RECORD_BATCH_PREFIX, compute_batch_digest, split_batch
 from ..configuration import Configuration, ConfigurationHistory
 from ..encodings import (
     HEADER,
@@ -26,11 +27,21 @@ from ..execution import (
     compute_retention_ms,
     encode_statement_step,
 )
-from ..identity import Marker, decode_marker
+from ..identity import CURRENCY_OFFSET, Marker, decode_marker
 from ..record import read_block_bytes
 
 # The index update that a transfer causes if it is applied, followed by its deadline.
 CANDIDATE = struct.Struct(">20sQ16sQQ")
+
+# The fields of a body from `creditor_member` through `currency`.
+PAYMENT_FIELDS = struct.Struct(">IQ3s")
+
+
+class Payment(NamedTuple):
+    debtor: int
+    creditor: int
+    amount_minor: int
+    currency: str
 
 
 @dataclass
@@ -39,6 +50,9 @@ class CheckedBlock:
 
     block: FinalizedBlock | None = None
     candidates: bytes = b""
+    # The PAYMENT_FIELDS of each transfer.
+    payment_fields: bytes = b""
+    records: list[bytes] = field(default_factory=list)
     # By index in the block.
     markers: dict[int, Marker] = field(default_factory=dict)
     statement_steps: dict[int, bytes] = field(default_factory=dict)
@@ -47,6 +61,13 @@ class CheckedBlock:
     byte_size: int = 0
     verified_signature_count: int = 0
     violations: list[tuple[str, str]] = field(default_factory=list)
+
+    def get_payment(self, index: int) -> Payment:
+        debtor = int.from_bytes(self.candidates[index * CANDIDATE.size : index * CANDIDATE.size + 4])
+        creditor, amount_minor, currency = PAYMENT_FIELDS.unpack_from(
+            self.payment_fields, index * PAYMENT_FIELDS.size
+        )
+        return Payment(debtor, creditor, amount_minor, currency.decode("latin-1"))
 
 
 def encode_candidate(body: bytes, slot: int, timestamp_ms: int, configuration: Configuration) -> bytes:
@@ -106,6 +127,9 @@ def check_block(
                     result.violations.append(("P6", f"has a forged transfer at index {len(bodies)}"))
             bodies.append(transfer.body)
     result.markers = markers
+    result.payment_fields = b"".join(body[KEY_BYTES : CURRENCY_OFFSET + 3] for body in bodies)
+    record_batches = (batch for batch in block.batches if batch.startswith(RECORD_BATCH_PREFIX))
+    result.records = [batch.removeprefix(RECORD_BATCH_PREFIX) for batch in record_batches]
     result.candidates = b"".join(
         encode_candidate(body, block.slot, header.timestamp_ms, configuration) for body in bodies
     )

@@ -1,4 +1,4 @@
-"""Replays the execution of every block: outcomes, index updates, quotas and statement heads."""
+"""Replays the execution of every block: outcomes, index updates, quotas, caps and statement heads."""
 
 import struct
 from bisect import bisect_right
@@ -19,12 +19,15 @@ from ..identity import (
     compute_range_ms,
     get_id_kind,
 )
-from .blocks import CANDIDATE, CheckedBlock
+from .blocks import CANDIDATE, CheckedBlock, Payment
 from .report import Report
+from .settlement import Settlement
 
 APPLICATION = struct.Struct(">Q16sQQ")
 # A slot above every real one.
 NO_SLOT = 2**64
+# What the index has in place of the fingerprint of a payment that was over its cap.
+REFUSED_FINGERPRINT = b"\xff" * 16
 
 
 class Application(NamedTuple):
@@ -58,6 +61,8 @@ class Ledger:
         # key -> each APPLICATION, oldest first; one bytes object per key bounds the memory for millions.
         self.applications: dict[bytes, bytes] = {}
         self.imported_entries: dict[bytes, Application] = {}
+        self.settlement = Settlement(history.genesis, report)
+        self.refused_keys: set[bytes] = set()
         self.marker_codes: dict[bytes, str] = {}
         # These three are keyed by the first four bytes of a key.
         self.id_counts: Counter[bytes] = Counter()
@@ -89,6 +94,8 @@ class Ledger:
         if key not in self.applications or key in self.imported_entries:
             return self.imported_entries.get(key)
         entry = self.list_applications(key)[-1]
+        if key in self.refused_keys:
+            entry = entry._replace(fingerprint=REFUSED_FINGERPRINT)
         return entry if entry.retain_until_ms >= start_ms else None
 
     def apply_transfers(self, block: FinalizedBlock, checked: CheckedBlock, start_ms: int) -> None:
@@ -102,7 +109,10 @@ class Ledger:
                 checked.candidates[offset : offset + CANDIDATE.size],
                 checked.markers.get(index),
             )
+            payment = checked.get_payment(index) if self.settlement.cycles and not marker else None
             outcome = self._apply_transfer(block, start_ms, candidate, marker, updates)
+            if payment and outcome == Outcome.APPLIED:
+                outcome = self._apply_cap(block, index, payment, updates)
             outcomes.append(outcome)
             if marker and marker.code == MIGRATED and outcome in (Outcome.MARKED, Outcome.CONFLICT):
                 member = candidate[:4]
@@ -130,7 +140,9 @@ class Ledger:
             return Outcome.EARLY
         if entry := self._find_entry(key, start_ms):
             if last_ms > entry.retain_until_ms:
-                extended = APPLICATION.pack(*entry._replace(retain_until_ms=last_ms))
+                extended = APPLICATION.pack(
+                    *self.list_applications(key)[-1]._replace(retain_until_ms=last_ms)
+                )
                 self.applications[key] = self.applications[key][: -APPLICATION.size] + extended
                 updates.extensions.append(INDEX_UPDATE.pack(key, entry.slot, entry.fingerprint, last_ms))
             return Outcome.DUPLICATE if entry.fingerprint == fingerprint else Outcome.CONFLICT
@@ -148,6 +160,20 @@ class Ledger:
             self.marker_codes[key] = marker.code
             self.report.counts[f"markers {marker.code}"] += 1
         return Outcome.MARKED if marker else Outcome.APPLIED
+
+    def _apply_cap(
+        self, block: FinalizedBlock, index: int, payment: Payment, updates: IndexUpdates
+    ) -> Outcome:
+        """`payment`, at `index` of `block`, has just used its id."""
+        if not self.settlement.is_over_cap(payment):
+            self.settlement.add_payment(payment)
+            return Outcome.APPLIED
+        if block.outcomes[index : index + 1] == bytes([Outcome.APPLIED]):
+            self.report.add_violation("settlement", f"slot {block.slot}: {payment} exceeds its debtor's cap")
+        key, slot, _, retain_until_ms = INDEX_UPDATE.unpack(updates.new_entries[-1])
+        updates.new_entries[-1] = INDEX_UPDATE.pack(key, slot, REFUSED_FINGERPRINT, retain_until_ms)
+        self.refused_keys.add(key)
+        return Outcome.LIMIT_EXCEEDED
 
     def _add_application(self, key: bytes, slot: int, application: bytes) -> None:
         if key in self.applications and slot >= self.version_4_slot:
@@ -191,8 +217,10 @@ class Ledger:
         if salt:
             self.salt_seed = compute_hash(Domain.SALT_SEED.tag + (self.salt_seed or bytes(32)) + salt)
         heads = {member: self.get_statement_head(member, slot) for member in members}
-        if compute_statements_root(heads, self.salt_seed) != block.summary.statements_root:
-            self.report.add_violation("statement", f"slot {slot}: statements_root contradicts the transfers")
+        account_hashes = self.settlement.slot_hashes.get(slot)
+        if compute_statements_root(heads, self.salt_seed, account_hashes) != block.summary.statements_root:
+            subject = "the transfers, or the caps, totals and cycles" if account_hashes else "the transfers"
+            self.report.add_violation("statement", f"slot {slot}: statements_root contradicts {subject}")
 
     def _check_outcomes(self, block: FinalizedBlock, expected: bytearray) -> None:
         for outcome in Outcome:

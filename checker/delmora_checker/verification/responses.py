@@ -5,6 +5,7 @@ import struct
 from ..configuration import Configuration, compute_network_id
 from ..encodings import Json, Outcome
 from ..record import get_claimed_slot
+from .accounts import check_account
 from .chain import Chain
 from .proofs import ProofChecker
 from .report import Report
@@ -46,6 +47,8 @@ class ResponseChecker:
                     self.results.check_slot_lookup(event)
                 case "statement":
                     check_statement(event, self.chain, self.proofs, self.report)
+                case "account":
+                    check_account(event, self.chain, self.proofs, self.report)
                 case "configuration":
                     self._check_configuration(event)
                 case "time_search":

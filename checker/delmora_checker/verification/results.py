@@ -14,6 +14,8 @@ from .timeline import Timeline
 MEMBER_OVERLOAD_TEXT = "pending transfers"
 # How far the start of the next slot may be ahead of the recorder's clock.
 MAX_CLOCK_LEAD_MS = 2500
+# The answers to a lookup of a used id.
+USED_STATUSES = ("finalized", "cancelled", "limit_exceeded")
 
 
 class ResultChecker:
@@ -31,9 +33,10 @@ class ResultChecker:
             self.report.counts[f"slot lookups {status}"] += 1
             ledger, key_bytes = self.chain.ledger, bytes.fromhex(key)
             slots = [application.slot for application in ledger.list_applications(key_bytes)]
-            if status in ("finalized", "cancelled"):
+            if status in USED_STATUSES:
                 is_cancelled = ledger.marker_codes.get(key_bytes) == CANCEL
                 is_correct = result["slot"] in slots and is_cancelled == (status == "cancelled")
+                is_correct &= (key_bytes in ledger.refused_keys) == (status == "limit_exceeded")
             elif status == "expired":
                 is_correct = not slots and get_id_kind(key_bytes) == IdKind.DATED
             elif status == "unknown":
@@ -60,11 +63,11 @@ class ResultChecker:
                 self.report.check_condition(
                     status in ("rejected", "overloaded"), "P6", "its signature is forged"
                 )
-            elif status in ("finalized", "cancelled") and is_lookup:
+            elif status in USED_STATUSES and is_lookup:
                 self._check_applied_body(history, BodyHistory(self.chain, result["transfer"]), result)
                 if result.get("absence"):
                     self._check_absence(event, history, result)
-            elif status in ("finalized", "conflict", "cancelled"):
+            elif status in (*USED_STATUSES, "conflict"):
                 self._check_definite_answer(event, history, transfer, result)
             elif status == "expired":
                 self._check_absence(event, history, result)
@@ -111,6 +114,8 @@ class ResultChecker:
     def _check_applied_body(self, submitted: BodyHistory, applied: BodyHistory, result: Json) -> None:
         slot, outcome = self.proofs.check_receipt(applied.body, result["receipt"])
         expected_outcome = Outcome.MARKED if applied.is_marker else Outcome.APPLIED
+        if result["status"] == "limit_exceeded":
+            expected_outcome = Outcome.LIMIT_EXCEEDED
         later_slots = [other for other in submitted.version_4_slots if other != slot]
         for holds, message in [
             (applied.key == submitted.key, "the receipt is for another key"),
@@ -135,6 +140,7 @@ class ResultChecker:
         applied = BodyHistory(self.chain, result.get("transfer") or transfer)
         self._check_applied_body(submitted, applied, result)
         is_conflict = applied.fingerprint != submitted.fingerprint and applied.currency != CANCEL
+        is_conflict &= applied.key not in self.chain.ledger.refused_keys
         self.report.check_condition(
             is_conflict == (result["status"] == "conflict"), "P6", "the bodies imply another status"
         )
