@@ -36,9 +36,11 @@ async def audit_validator(
         await client.stream_summaries(validator, target_slot)
         await asyncio.sleep(RETRY_DELAY_S)
     while True:
-        transfers.append(workload.create_transfer(id=generate_uuid7(get_time_ms())))
+        # A payment to the debtor itself is within any cap.
+        transfer_id = generate_uuid7(get_time_ms())
+        transfers.append(workload.create_transfer(id=transfer_id, creditor_member=workload.member))
         results = await client.submit_transfers(validator, transfers[-1:], SUBMIT_TIMEOUT_MS)
-        if results and results[0]["status"] in ("finalized", "limit_exceeded"):
+        if results and results[0]["status"] == "finalized":
             break
         await asyncio.sleep(RETRY_DELAY_S)
     for start in range(0, len(transfers), CONCURRENT_LOOKUPS):

@@ -9,8 +9,20 @@ ACTION_TYPES = ("set_caps", "close_cycle", "settle")
 TOTALS_NAMES = ("sent_count", "sent_minor", "received_count", "received_minor")
 # The fields of each operation of a change, by tag: a byte count, text, or an option of a byte count.
 OPERATION_FIELDS: list[tuple[int | str | tuple[int], ...]] = [
-    *[(36,), (4,), (4,), (36,), (32, "text", "text"), (2,), (2, "text", "text"), (), (8,), (4, (8,))],
-    *[((4,), (8,), (8,)), (32,), (1,), ((16,),)],
+    (36,),
+    (4,),
+    (4,),
+    (36,),
+    (32, "text", "text"),
+    (2,),
+    (2, "text", "text"),
+    (),
+    (8,),
+    (4, (8,)),
+    ((4,), (8,), (8,)),
+    (32,),
+    (1,),
+    ((16,),),
 ]
 SET_AGENT_TAG, SET_ENFORCEMENT_TAG, SET_SCHEDULE_TAG = 11, 12, 13
 

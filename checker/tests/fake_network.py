@@ -3,6 +3,7 @@
 import json
 import struct
 import uuid
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -121,7 +122,7 @@ def assert_only_violation(violations: dict[str, list[str]], label: str, text: st
 class FakeNetwork:
     """Slot `s` is stamped `s * INTERVAL_MS`. Tests edit `blocks` and `events` before `find_violations`."""
 
-    def __init__(self, directory: Path, protocol_version: int = 2, **parameters: int) -> None:
+    def __init__(self, directory: Path, protocol_version: int = 2, **parameters: object) -> None:
         self.directory = directory
         self.member_key = SigningKey(b"m" * 32)
         genesis: Json = {
@@ -146,6 +147,8 @@ class FakeNetwork:
         # The statement head of the only member, by chain hash.
         self.heads = {self.genesis.network_id: EMPTY_STATEMENT_HEAD}
         self.salt_seeds: dict[bytes, bytes | None] = {self.genesis.network_id: None}
+        # With settlement, it returns the hash of the account after this many applied payments.
+        self.hash_account: Callable[[int], bytes] | None = None
         self.blocks: list[FinalizedBlock] = []
         self.events: list[Json] = []
 
@@ -199,9 +202,12 @@ class FakeNetwork:
         updates, version = extensions, self.history.get_configuration(slot).protocol_version
         if outcome == Outcome.APPLIED:
             head = advance_statement_head(head, encode_statement_step(slot, timestamp_ms, [body]))
-        if outcome in (Outcome.APPLIED, Outcome.MARKED):
+        if outcome in (Outcome.APPLIED, Outcome.MARKED, Outcome.LIMIT_EXCEEDED):
             retention_ms = compute_retention_ms(body, timestamp_ms, DEDUPLICATION_WINDOW_MS, version)
             updates = [self.encode_index_update(transfer, slot, retention_ms), *extensions]
+        if outcome == Outcome.LIMIT_EXCEEDED:
+            updates = [INDEX_UPDATE.pack(encode_key(transfer), slot, b"\xff" * 16, retention_ms)]
+        account_hashes = {0: self.hash_account(int.from_bytes(head[:8]))} if self.hash_account else None
         salt, salt_seed = b"", None
         if version >= 3:
             salt = compute_block_salt([SignedBody.from_json(transfer)])
@@ -209,7 +215,7 @@ class FakeNetwork:
         retentions_ms = {int.from_bytes(update[-8:]) for update in updates} - {PERMANENT_MS}
         summary = ExecutionSummary(
             outcomes_root=compute_outcomes_leaf(digest, 1, [(0, outcome)] if outcome else []),
-            statements_root=compute_statements_root({0: head}, salt_seed),
+            statements_root=compute_statements_root({0: head}, salt_seed, account_hashes),
             index_hash=compute_hash(len(updates).to_bytes(4) + b"".join(updates) + salt),
             index_retain_until_ms=max(retentions_ms, default=0),
             configuration_hash=self.history.get_latest_configuration(slot).compute_hash(),

@@ -16,6 +16,7 @@ use crate::Verdict;
 use crate::answers::Answers;
 use crate::crypto::Keyring;
 use crate::id_model::IdModel;
+use crate::settlement_model::SettlementModel;
 use crate::violation::require;
 
 pub(crate) struct Chain {
@@ -31,6 +32,7 @@ pub(crate) struct Chain {
     /// Kept apart from `ledger`, so that P6 is not checked by the code that implements it.
     pub answers: Answers,
     pub ids: IdModel,
+    settlement: Option<SettlementModel>,
 }
 
 impl Chain {
@@ -49,6 +51,8 @@ impl Chain {
                     .get_deduplication_window_ms(),
             ),
             answers: Answers::default(),
+            settlement: (keyring.genesis.get_parameters().settlement.as_deref())
+                .map(SettlementModel::new),
         }
     }
 
@@ -175,6 +179,9 @@ impl Chain {
         self.answers.record_block(&finalized, window_ms)?;
         let parent = self.states.last().expect("slot 0 has a state");
         self.ids.record_block(&finalized, parent.get_identity())?;
+        if let Some(model) = &mut self.settlement {
+            model.record_block(&finalized, (parent, &self.ledger.state))?;
+        }
         let latest = self.ledger.state.get_governance().get_latest();
         if latest.get_number() == self.committees.len() as u64 {
             self.committees

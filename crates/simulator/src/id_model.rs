@@ -219,6 +219,10 @@ impl IdModel {
         !record.is_closed
             && match outcome {
                 Outcome::OverQuota => is_over_quota || may_exceed_allowance,
+                // `SettlementModel` tells the two apart.
+                Outcome::LimitExceeded => {
+                    success == Outcome::Applied && !is_over_quota && !record.is_absent
+                }
                 _ => outcome == success && !is_over_quota && !record.is_absent,
             }
     }

@@ -41,6 +41,8 @@ mod random;
 mod resume;
 mod scenario;
 mod selector;
+mod settlement_agent;
+mod settlement_model;
 mod signing_history;
 mod simulation;
 mod soak;

@@ -327,6 +327,9 @@ impl Scenario {
             1 | 13 => scenario.parameters.permanent_id_quota = Some(64),
             _ => {}
         }
+        if matches!(seed % 16, 9 | 12 | 13) {
+            scenario.enforce_caps();
+        }
         if seed % 4 == 2 {
             for validator in scenario.get_byzantine_validators().iter() {
                 scenario
@@ -401,6 +404,7 @@ impl Scenario {
         if random.random_ratio(1, 3) || scenario.protocol_version == 3 {
             (scenario.protocol_version, scenario.attacks_identity) = (3, true);
             scenario.parameters.permanent_id_quota = None;
+            scenario.parameters.settlement = None;
         }
         scenario
     }

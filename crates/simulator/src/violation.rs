@@ -15,6 +15,8 @@ pub enum Invariant {
     Order,
     /// P6: a key takes effect once, and no checkpoint contradicts the chain.
     ExactlyOnce,
+    /// N1 to N4: no cap is exceeded, and each applied payment is in the totals of exactly one cycle.
+    Settlement,
     /// An honest validator signs one content per slot, view and kind.
     SingleSignature,
     /// V1: a signature is on disk before it leaves.

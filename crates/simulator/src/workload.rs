@@ -38,7 +38,7 @@ impl Simulation {
             1 | 2 => u128::from(counter),
             _ => build_uuid_v7(now_ms, counter),
         };
-        TransferBody {
+        let body = TransferBody {
             debtor_member: MemberId(
                 self.random
                     .random_range(0..self.scenario.get_member_count() as u32),
@@ -49,7 +49,8 @@ impl Simulation {
             currency: "EUR".to_owned(),
             remittance: "x".repeat(self.random.random_range(0..100)),
             ..TransferBody::default()
-        }
+        };
+        self.vary_payment(body)
     }
 
     /// Returns a body with a new key, whose UUIDv7 implies `deadline_ms` (R7).
@@ -186,6 +187,7 @@ impl Simulation {
             if self.scenario.attacks_identity {
                 self.attack_identity(origin);
             }
+            self.run_settlement_agent(origin);
             let transfer_count = self
                 .random
                 .random_range(1..=self.scenario.max_submission_transfers);

@@ -20,5 +20,6 @@ mod overrides;
 pub mod rejoin;
 mod resume;
 mod routing;
+mod settlement;
 pub mod state_sync;
 mod storage;
