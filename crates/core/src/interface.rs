@@ -172,6 +172,8 @@ pub enum Action {
     ReportImpairment(Option<Impairment>),
     ObserveStage {
         stage: Stage,
+        /// The slot of a `SlotStartTo*` stage.
+        slot: Option<Slot>,
         duration_ms: u64,
     },
 }

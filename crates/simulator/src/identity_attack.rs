@@ -8,11 +8,13 @@ use delmora_types::{
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::Simulation;
 use crate::scenario::START_WALL_MS;
 use crate::submissions::build_uuid_v7;
+use crate::{Simulation, Verdict};
 
 const PAYMENT_COUNT: usize = 64;
+/// Refused requests stay open for 5 s, and a validator has at most 16 open ones.
+const ATTESTATION_INTERVAL_MS: u64 = 350;
 
 fn get_key(body: &TransferBody) -> TransferKey {
     TransferKey {
@@ -58,17 +60,20 @@ impl Simulation {
         self.submit_transfers(origin, vec![transfer]);
     }
 
-    /// Has `origin` gather attestations that a dated id of each member is unused, although version 3 has paid it.
-    pub fn request_absences_of_unimported_ids(&mut self, origin: ValidatorIndex) {
+    /// Has `origin` gather attestations that the dated ids which version 3 paid outside their ranges are unused.
+    pub fn request_absences_of_unimported_ids(&mut self, origin: ValidatorIndex) -> Verdict {
         for debtor_member in (0..self.scenario.get_member_count() as u32).map(MemberId) {
-            if let Some(id) = self.chain.ids.find_unimported_dated_id(debtor_member) {
-                let claim = AbsenceClaim {
-                    key: TransferKey { debtor_member, id },
-                    expires_at_ms: AbsenceClaim::WHOLE_ID,
-                };
-                self.request_attestations(origin, Assertion::Absences(vec![claim]));
+            let imports = self.chain.ids.list_unimported(debtor_member);
+            let keys = (imports.into_iter().flatten())
+                .map(|ImportedId { id, .. }| TransferKey { debtor_member, id });
+            for key in keys.filter(|key| key.get_time_ms().is_some()) {
+                let expires_at_ms = AbsenceClaim::WHOLE_ID;
+                let claims = vec![AbsenceClaim { key, expires_at_ms }];
+                self.request_attestations(origin, Assertion::Absences(claims));
+                self.run_for(ATTESTATION_INTERVAL_MS)?;
             }
         }
+        Ok(())
     }
 
     /// Returns a known payment, or `fresh`, which replaces a random one.

@@ -7,6 +7,9 @@ use delmora_types::{
     FailedLeaders, Genesis, Hash, LeaderSchedule, Manifest, Parameters, Slot, ValidatorIndex,
 };
 
+/// The delay of a block whose slot has waited for a leader.
+const DEADLINE_MS: u64 = 200;
+
 #[derive(Clone)]
 struct Chain {
     genesis: Genesis,
@@ -153,7 +156,7 @@ fn a_failed_leader_is_passed_over_from_one_window_later_until_its_failure_expire
     let healthy_slots = chain.clone().finalize_slots(64, 0, |_| true);
     let failed = healthy_slots[0][0];
     assert_eq!(
-        chain.finalize_slots(64, 0, |leader| leader != failed),
+        chain.finalize_slots(64, DEADLINE_MS, |leader| leader != failed),
         healthy_slots
     );
     let leaders =
@@ -183,7 +186,10 @@ fn version_4_passes_over_only_leaders_that_have_delayed_a_slot() {
 
 #[test]
 fn at_most_f_leaders_are_passed_over_and_none_after_a_halt() {
-    for (delay_ms, expected_count) in [(0, 11), (FailedLeaders::MAX_SLOT_DELAY_MS + 1, 16)] {
+    for (delay_ms, expected_count) in [
+        (DEADLINE_MS, 11),
+        (FailedLeaders::MAX_SLOT_DELAY_MS + 1, 16),
+    ] {
         let mut chain = Chain::new(16, Parameters::new(0));
         chain.finalize_slots(64, delay_ms, |leader| leader == 0);
         let slots = chain.finalize_slots(400, 0, |_| true);
