@@ -2,19 +2,17 @@
 //! windows and across the switch to protocol version 4, and migrate their ids meanwhile.
 
 use delmora_types::{
-    AbsenceClaim, Assertion, Header, ImportedId, Marker, MemberId, Slot, TransferBody, TransferKey,
+    AbsenceClaim, Assertion, Header, ImportedId, Marker, Slot, TransferBody, TransferKey,
     ValidatorIndex, derive_migrated_marker_id, derive_renewal_id,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::Simulation;
 use crate::scenario::START_WALL_MS;
 use crate::submissions::build_uuid_v7;
-use crate::{Simulation, Verdict};
 
 const PAYMENT_COUNT: usize = 64;
-/// Refused requests stay open for 5 s, and a validator has at most 16 open ones.
-const ATTESTATION_INTERVAL_MS: u64 = 350;
 
 fn get_key(body: &TransferBody) -> TransferKey {
     TransferKey {
@@ -60,20 +58,19 @@ impl Simulation {
         self.submit_transfers(origin, vec![transfer]);
     }
 
-    /// Has `origin` gather attestations that the dated ids which version 3 paid outside their ranges are unused.
-    pub fn request_absences_of_unimported_ids(&mut self, origin: ValidatorIndex) -> Verdict {
-        for debtor_member in (0..self.scenario.get_member_count() as u32).map(MemberId) {
-            let imports = self.chain.ids.list_unimported(debtor_member);
-            let keys = (imports.into_iter().flatten())
-                .map(|ImportedId { id, .. }| TransferKey { debtor_member, id });
-            for key in keys.filter(|key| key.get_time_ms().is_some()) {
-                let expires_at_ms = AbsenceClaim::WHOLE_ID;
-                let claims = vec![AbsenceClaim { key, expires_at_ms }];
-                self.request_attestations(origin, Assertion::Absences(claims));
-                self.run_for(ATTESTATION_INTERVAL_MS)?;
-            }
+    /// Submits a UUIDv7 whose range ended before the genesis, which version 3 pays all the same.
+    /// Returns the false claim that the id is unused.
+    pub fn submit_stale_dated_id(&mut self, origin: ValidatorIndex) -> AbsenceClaim {
+        let time_ms = START_WALL_MS - 2 * self.scenario.parameters.get_deduplication_window_ms();
+        let body = TransferBody {
+            id: build_uuid_v7(time_ms, 0).to_be_bytes(),
+            ..self.create_body()
+        };
+        self.submit_transfers(origin, vec![self.keyring.sign_transfer(&body)]);
+        AbsenceClaim {
+            key: get_key(&body),
+            expires_at_ms: AbsenceClaim::WHOLE_ID,
         }
-        Ok(())
     }
 
     /// Returns a known payment, or `fresh`, which replaces a random one.

@@ -7,7 +7,7 @@ use delmora_simulator::{
 };
 use delmora_storage::IndexOptions;
 use delmora_types::mutation::{ENABLED_MUTATION, WindowMutation};
-use delmora_types::{Outcome, Slot, ValidatorIndex};
+use delmora_types::{Assertion, Outcome, Slot, ValidatorIndex};
 
 use crate::support::{Steps, create_scenario, start_network};
 
@@ -33,13 +33,16 @@ fn run_attack(run_index: u64) -> Verdict<Simulation> {
     (scenario.attacks_window, scenario.attacks_identity) = (true, true);
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::WindowReplayer)];
     let mut simulation = start_network(scenario, 5 * WINDOW_MS)?;
+    let claim = simulation.submit_stale_dated_id(ValidatorIndex(1));
+    simulation.run_for(WINDOW_MS / 2)?;
     // Without load, no import precedes the first allowance.
     simulation.set_load_running(false);
     simulation.plan_change(0, PlannedChange::RaiseProtocolVersion);
     set_limits(&mut simulation, 16, 60)?;
     // The load's first markers complete the migrations, often before it has asked for such an absence.
-    simulation.run_for(WINDOW_MS)?;
-    simulation.request_absences_of_unimported_ids(ValidatorIndex(1))?;
+    simulation.run_for(2 * WINDOW_MS)?;
+    simulation.request_attestations(ValidatorIndex(1), Assertion::Absences(vec![claim]));
+    simulation.run_for(WINDOW_MS / 4)?;
     simulation.set_load_running(true);
     for (loss, quota) in [(DiskLoss::Wipe, 400), (DiskLoss::Rollback, 4_000)] {
         simulation.create_backup(ValidatorIndex(0));
