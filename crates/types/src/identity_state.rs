@@ -187,11 +187,17 @@ impl IdentityState {
         if outcome.uses_id() && key.get_kind() != IdKind::Dated {
             self.get_member_mut(key.debtor_member).count += 1;
         }
+        self.record_migration(transfer, outcome);
+    }
+
+    #[inline]
+    fn record_migration(&mut self, transfer: TransferRef<'_>, outcome: Outcome) {
         // Another body under this marker's fixed id must not prevent the migration for ever.
         if matches!(outcome, Outcome::Marked | Outcome::Conflict)
             && transfer.get_marker() == Some(Marker::Migrated)
         {
-            self.get_member_mut(key.debtor_member).is_migrated = true;
+            self.get_member_mut(transfer.get_debtor_member())
+                .is_migrated = true;
         }
     }
 
@@ -203,7 +209,7 @@ impl IdentityState {
         }
     }
 
-    /// Adds a block's results, and returns its record of the permanent log.
+    /// Adds a block's results, and returns its record of the permanent log. `index_updates` end with `extensions`.
     pub(crate) fn append_block(
         &mut self,
         block: &Block,
@@ -211,9 +217,22 @@ impl IdentityState {
         extensions: &[IndexUpdate],
         index_updates: &[IndexUpdate],
     ) -> Option<PermanentRecord> {
-        for (batch, outcomes) in block.iter_batch_items(outcomes) {
-            for (transfer, outcome) in batch.iter().zip(outcomes) {
-                self.record_outcome(transfer, *outcome);
+        // This equals `record_outcome` for each transfer, but reads only those that can be markers.
+        let insertions = &index_updates[..index_updates.len() - extensions.len()];
+        for group in
+            insertions.chunk_by(|left, right| left.key.debtor_member == right.key.debtor_member)
+        {
+            let count = (group.iter())
+                .filter(|update| update.key.get_kind() != IdKind::Dated)
+                .count();
+            if count > 0 {
+                self.get_member_mut(group[0].key.debtor_member).count += count as u64;
+            }
+        }
+        let mut outcomes = outcomes.iter();
+        for batch in block.get_batches() {
+            for (transfer, outcome) in batch.iter().zip(&mut outcomes) {
+                self.record_migration(transfer, *outcome);
             }
         }
         extensions

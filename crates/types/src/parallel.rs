@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rayon::iter::{FromParallelIterator, IntoParallelRefIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// Fewer bytes take about 2 ms to decode or execute, which is not worth the wake-ups.
-const MIN_PARALLEL_BYTES: usize = 1 << 20;
+/// A smaller block takes under 10 ms on one core, and the threads' wake-ups would add a fifth to its
+/// CPU time. No block of the default size reaches this.
+const MIN_PARALLEL_BYTES: usize = 3 << 20;
 /// Beyond this count, the serial parts of a block take longer than the parallel ones.
 const MAX_THREAD_COUNT: usize = 8;
 

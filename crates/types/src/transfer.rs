@@ -61,7 +61,7 @@ impl TextField {
     }
 
     /// Removes this field from the front of `input` and returns its content.
-    #[inline]
+    #[inline(always)]
     fn read_content<'a>(&self, input: &mut &'a [u8]) -> Result<&'a [u8]> {
         let length = decode_length(split_prefix(input, self.prefix_bytes, self.name)?);
         self.check_length(length)?;

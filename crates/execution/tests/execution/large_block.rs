@@ -15,7 +15,7 @@ fn build_batches(time_ms: u64) -> Vec<Batch> {
         let expires_at_ms = [time_ms + 100, time_ms + 200, 0, time_ms - 1][index as usize % 7 % 4];
         TransferBody {
             creditor_member: MemberId(index as u32 % 5 % MEMBER_COUNT),
-            remittance: "x".repeat(index as usize % 200),
+            remittance: "x".repeat(index as usize % 500),
             ..build_payment(build_key(debtor as u32, id), index / 11_000, expires_at_ms)
         }
     };

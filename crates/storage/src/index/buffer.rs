@@ -132,16 +132,28 @@ impl Memtable {
         }
     }
 
+    /// Returns an empty memtable for the slots after this one's. Large blocks overshoot the count at which
+    /// a flush is due, so it has room for as many entries as this one.
+    pub fn create_successor(&self, context: &Context) -> Self {
+        let mut successor = Self::new(context, self.tip);
+        successor.reserve_entries(self.buffer.entries.len() * 11 / 10);
+        successor
+    }
+
+    fn reserve_entries(&mut self, count: usize) {
+        let entries = &mut self.buffer.entries;
+        entries.reserve(count);
+        (self.entry_indexes).reserve(count, |index| entries[*index as usize].get_position());
+    }
+
     pub fn insert_slot(&mut self, tip: IndexTip, slot_buffer: &EntryBuffer) {
+        self.reserve_entries(slot_buffer.entries.len());
         let EntryBuffer {
             entries,
             bounds,
             future_ids,
             post_dated_ids,
         } = &mut self.buffer;
-        let count = slot_buffer.entries.len();
-        entries.reserve(count);
-        (self.entry_indexes).reserve(count, |index| entries[*index as usize].get_position());
         for entry in &slot_buffer.entries {
             let get_position = |index: &u32| entries[*index as usize].get_position();
             (self.entry_indexes).insert_unique(

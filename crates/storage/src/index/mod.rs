@@ -79,7 +79,7 @@ impl State {
 
     fn freeze_full_memtable(&mut self, context: &Context) {
         if self.frozen.is_none() && self.active.exceeds_limit(1) {
-            let empty = Memtable::new(context, self.active.tip);
+            let empty = self.active.create_successor(context);
             self.frozen = Some(Arc::new(std::mem::replace(&mut self.active, empty)));
         }
     }

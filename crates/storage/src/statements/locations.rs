@@ -1,6 +1,7 @@
 //! Where a segment holds each member's transfers of one slot.
 
-use delmora_types::{BodyLocation, FinalizedBlock, MemberId, Slot};
+use ahash::AHashMap;
+use delmora_types::{FinalizedBlock, MemberId, Outcome, Slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The encoded [`Run`] of each member with a transfer in one slot.
@@ -11,31 +12,70 @@ pub(crate) struct SlotLocations {
     runs: Box<[u8]>,
 }
 
+/// A [`Run`] while the block is read. One pass in block order reads each body once, from adjacent memory.
+#[derive(Default)]
+struct RunEncoder {
+    checksum: u64,
+    count: u64,
+    /// The offset and the length of the last body.
+    previous: (u64, u64),
+    ranges: Vec<u8>,
+}
+
+#[inline]
+fn write_integer(output: &mut Vec<u8>, value: u64) {
+    leb128::write::signed(output, value as i64).expect("writing to a Vec succeeds");
+}
+
+impl RunEncoder {
+    #[inline]
+    fn add_body(&mut self, offset: u64, body: &[u8]) {
+        let length = body.len() as u64;
+        self.checksum = extend_checksum(self.checksum, body);
+        self.count += 1;
+        write_integer(&mut self.ranges, offset.wrapping_sub(self.previous.0));
+        write_integer(&mut self.ranges, length.wrapping_sub(self.previous.1));
+        self.previous = (offset, length);
+    }
+
+    fn encode_into(&self, slot: Slot, output: &mut Vec<u8>) {
+        output.push(slot.0 as u8);
+        output.extend((self.checksum as u32).to_le_bytes());
+        write_integer(output, self.count);
+        output.extend_from_slice(&self.ranges);
+    }
+}
+
 impl SlotLocations {
+    /// Lists the transfers of [`delmora_types::BodyLocation::list_all`].
     pub fn new(finalized: &FinalizedBlock, batch_offsets: &[u64]) -> Self {
-        let (mut members, mut runs) = (Vec::new(), Vec::new());
-        let get_range = |location: &BodyLocation| {
-            let offset = batch_offsets[location.batch_index as usize] + u64::from(location.offset);
-            (offset, offset + u64::from(location.length))
-        };
-        let get_body = |location: &BodyLocation| {
-            let batch = &finalized.block.get_batches()[location.batch_index as usize];
-            &batch.as_bytes()[location.offset as usize..][..location.length as usize]
-        };
-        for locations in
-            BodyLocation::list_all(finalized).chunk_by(|left, right| left.member == right.member)
-        {
-            let run = Run {
-                slot: finalized.link.slot,
-                checksum: compute_checksum(locations.iter().map(get_body)),
-                ranges: locations.iter().map(get_range).collect(),
-            };
-            run.encode_into(&mut runs);
-            members.push((locations[0].member, runs.len() as u32));
+        let mut encoders = AHashMap::<MemberId, RunEncoder>::new();
+        let batches = finalized.block.iter_batch_items(&finalized.outcomes);
+        let batches = batches.take_while(|_| finalized.execution.is_some());
+        for ((batch, outcomes), batch_offset) in batches.zip(batch_offsets) {
+            for (transfer, outcome) in batch.iter().zip(outcomes) {
+                if *outcome != Outcome::Applied {
+                    continue;
+                }
+                let offset = batch_offset + batch.locate_body(transfer).start as u64;
+                let (debtor, creditor) =
+                    (transfer.get_debtor_member(), transfer.get_creditor_member());
+                (encoders.entry(debtor).or_default()).add_body(offset, transfer.get_body());
+                if creditor != debtor {
+                    (encoders.entry(creditor).or_default()).add_body(offset, transfer.get_body());
+                }
+            }
         }
+        let mut encoders = Vec::from_iter(encoders);
+        encoders.sort_unstable_by_key(|(member, _)| *member);
+        let mut runs = Vec::new();
+        let members = encoders.into_iter().map(|(member, encoder)| {
+            encoder.encode_into(finalized.link.slot, &mut runs);
+            (member, runs.len() as u32)
+        });
         Self {
             timestamp_ms: finalized.block.get_header().timestamp_ms,
-            members: members.into(),
+            members: members.collect(),
             runs: runs.into(),
         }
     }
@@ -61,8 +101,13 @@ pub(super) struct Run {
     pub ranges: Vec<(u64, u64)>,
 }
 
+#[inline]
+fn extend_checksum(checksum: u64, body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, checksum)
+}
+
 pub(super) fn compute_checksum<'a>(bodies: impl Iterator<Item = &'a [u8]>) -> u32 {
-    bodies.fold(0, |seed, body| xxh3_64_with_seed(body, seed)) as u32
+    bodies.fold(0, extend_checksum) as u32
 }
 
 impl Run {
@@ -71,22 +116,6 @@ impl Run {
             .iter()
             .map(|range| (range.1 - range.0) as usize)
             .sum()
-    }
-
-    fn encode_into(&self, output: &mut Vec<u8>) {
-        output.push(self.slot.0 as u8);
-        output.extend(self.checksum.to_le_bytes());
-        let mut write_integer = |value: u64| {
-            leb128::write::signed(output, value as i64).expect("writing to a Vec succeeds")
-        };
-        write_integer(self.ranges.len() as u64);
-        let mut previous = (0, 0);
-        for &(offset, end_offset) in &self.ranges {
-            let length = end_offset - offset;
-            write_integer(offset.wrapping_sub(previous.0));
-            write_integer(length.wrapping_sub(previous.1));
-            previous = (offset, length);
-        }
     }
 
     /// Removes one run from the front of `input`. Its slot is one of the 256 from `first_slot` on.
