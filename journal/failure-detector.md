@@ -31,7 +31,8 @@ A faulty backup can thus keep a colleague in the schedule, where L6 still skips 
 
 Relays were "the first usable validator from an index on", so the successor of eight frozen neighbours carried nine shares. They are now drawn from the usable ones.
 
-**Why a quarter of the slots of four validators used a backup view.** RESULT4
+**Why a quarter of the slots of four validators used a backup view.** `delmora bench healthy --validators 4 --rate 200 --duration 30` showed 14 backup slots of 120, all from L6 and all in the first window.
+A leader failed once as the network started, became the only suspect (`f` = 1), and had its quarter of the next 64 slots skipped in advance, until the schedule passed over it. Runs of 16 s or less saw nothing else. It cost no latency.
 
 ## Wrong guesses and failures
 
@@ -43,4 +44,9 @@ Relays were "the first usable validator from an index on", so the successor of e
 
 ## Measurements
 
-RESULTS
+`simulate bench max-faults --machine-costs --duration-s 4 --seed N`, for seeds 1 to 10, in ms. The p99 covers only 6 s around the onset.
+
+| | Maximum | p99 | Longest stall |
+|---|---|---|---|
+| Before | 1,028, 1,226, 1,883, 1,609, 1,911, 1,160, 1,234, 1,180, 1,261, 1,126 | 792 to 1,662 | 383 to 1,194 |
+| The detector alone | 1,165, 1,162, 1,156, 1,228, 1,207, 1,175, 1,205, 1,173, 1,188, 949 | 747 to 1,087 | 371 to 836 |
