@@ -16,7 +16,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
-| [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counts as a voter | Open | None recorded | A fix passed 2,000 seeds, but makes another test miss its timeout, whose restoration waits for each eviction |
 
 ## Closed
 
@@ -249,3 +248,4 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB402](kb402-verify-of-a-pipe.md) | `verify` failed on a pipe | Fixed | None |
 | [KB403](kb403-s3-proxy-variables.md) | The S3 store followed `http_proxy` | Fixed | A proxy needs an option |
 | [KB404](kb404-verify-counts-another-validator.md) | `verify --config` counted another validator's answer | Fixed | A partial list of endpoints gives exit status 3 |
+| [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counted as a voter | Fixed | None |

@@ -7,6 +7,7 @@ use std::time::Duration;
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
 use delmora_client::failover::{Action, Failure, Request, Response, TransferId};
 use delmora_mempool::Run;
+use delmora_types::api::Impairment;
 use delmora_types::api::SealSchedule;
 use delmora_types::{MemberId, Slot, ValidatorIndex};
 
@@ -230,6 +231,12 @@ impl Simulation {
                 api.charge_run(&self.chain, run, pending, self.queue.now_ms);
             }
             self.banks.apis[node] = api;
+        }
+    }
+
+    pub(crate) fn set_api_impairment(&mut self, node: NodeIndex, impairment: Option<Impairment>) {
+        if self.has_api(node) {
+            self.banks.apis[node].set_impairment(impairment);
         }
     }
 
