@@ -8,8 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use delmora_api::Api;
-use delmora_core::StopReason;
-use delmora_persistence::{Finalizer, LedgerProgress, LedgerTask};
+use delmora_core::{Input, StopReason};
+use delmora_persistence::{Finalizer, LedgerProgress, LedgerTask, build_gap_report};
 use delmora_storage::{Ledger, StorageError};
 use delmora_types::clock::get_unix_time;
 
@@ -103,7 +103,11 @@ impl LedgerWorker {
 
     /// Passes the released blocks to the API, then reports them and the archive's progress to the core.
     fn publish_progress(&mut self) {
-        let LedgerProgress { blocks, inputs } = self.finalizer.take_progress(&self.ledger);
+        let LedgerProgress { blocks, mut inputs } = self.finalizer.take_progress(&self.ledger);
+        // The download of the skipped ids then starts before the repair thread's next report.
+        if (inputs.iter()).any(|input| matches!(input, Input::StateInstalled(_))) {
+            inputs.push(Input::GapsListed(build_gap_report(&self.state.reader)));
+        }
         let _order = (!blocks.is_empty()).then(|| self.state.submission_order.lock());
         for finalized in blocks {
             let link = finalized.link;
