@@ -13,7 +13,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
-| [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 
@@ -169,7 +168,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB168](kb168-revoked-authority-of-the-same-name.md) | An authority with the same name locked out clients | Fixed | That of KB167 |
 | [KB170](kb170-batch-check-without-the-upgrade-proof.md) | The earlier number of KB231 | Fixed | That of KB231 |
 | [KB185](kb185-delta-list-without-its-base.md) | A delta list withdrew revocations | Fixed † | None recorded |
-| [KB186](kb186-dials-congest-a-narrow-link.md) | Dials congested a narrow link | Fixed; see KB270 | A dial after a long partition is up to 1 s late, or 8 s on a slow path |
+| [KB186](kb186-dials-congest-a-narrow-link.md) | Dials congested a narrow link | Fixed | A dial after a long partition is up to 1 s late, or 8 s on a slow path |
 | [KB187](kb187-send-queues-of-faulty-peers.md) | Faulty peers held send queues | Fixed | One allocation for each message; temporary files |
 | [KB188](kb188-untrusted-certificate-hides-an-expiry.md) | An untrusted certificate hid an expiry | Fixed | None recorded |
 | [KB189](kb189-latency-spike-delays-recovery.md) | A latency spike delayed later recoveries | Fixed | None recorded |
@@ -204,6 +203,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Gone with version 1 | None |
 | [KB260](kb260-full-disk-counts-as-a-signer.md) | A full disk counted as a signer | Fixed | A validator with a failing archive loses its views |
 | [KB261](kb261-approvers-of-a-scheduled-set.md) | `propose` stated the old quorum | Fixed | None |
+| [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages filled 0.5 kB/s | Fixed † | Statuses are rarer while round trips exceed their period |
 | [KB271](kb271-unwritten-messages-on-a-hung-disk.md) | Messages for a hung disk were unbounded | Fixed | A burst far ahead of the disk is sent again |
 | [KB272](kb272-kernel-receive-buffers.md) | Faulty peers filled kernel buffers | Fixed † | A link carries 2 to 4 MiB in a round trip |
 | [KB273](kb273-deferral-in-the-future.md) | A clock step prolonged a deferral | Fixed | Two origins can then seal one transfer |

@@ -13,6 +13,10 @@ Two changes were tried in the simulator, which counts no packet headers. The tab
 | The watermark and the checkpoint vote only every 8 s | No | No | Yes |
 | A status period of 4 s | No | Yes | Yes |
 
-- **Still open.** Both confirm the cause, but only lower the rate that a link needs, so neither is merged. The second also slows the detection of failed leaders, which counts on the period.
+- **First attempts.** Both confirm the cause, but only lower the rate that a link needs, so neither is merged. The second also slows the detection of failed leaders, which counts on the period.
   Progress at any rate needs every repeated message, dial and keepalive to wait for the delivery of its predecessor.
-- **Tests.** `the_chain_advances_over_links_of_1000_bytes_a_second`. `the_chain_advances_over_links_of_500_bytes_a_second` is expected to fail.
+- **Fix.** The status period is at least the quorum's round trip, which includes the queues. So about one status, watermark, checkpoint vote and health report is in flight on each link, and nothing changes below a round trip of 500 ms.
+  The failure detector uses the same period. The chain then advances at 500 and 250 bytes a second, and not at 100 or 50.
+- **Limit.** Round trips count up to 10 s, and requests are repeated within a bounded time, so some rate is always too low. Which messages fill 100 bytes a second was not traced. Real packets were not tried again.
+- **Cost.** After a delay of seconds has ended, the next status can take as long as that round trip, at most 10 s.
+- **Tests.** `the_chain_advances_over_links_of_500_bytes_a_second`, which was the expected failure, and its variants for 1,000 and 250.

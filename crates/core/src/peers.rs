@@ -151,8 +151,10 @@ impl Peers {
         self.now_ms = now_ms;
     }
 
+    /// R4: it is at least the quorum's round trip, so that statuses do not pile up in narrow links.
     pub fn get_status_period_ms(&self) -> u64 {
         timing::get_status_period_ms(self.committee.get_validator_count())
+            .max(self.timing.quorum_round_trip_ms)
     }
 
     pub fn record_link_reset(&mut self) {

@@ -131,9 +131,12 @@ fn the_chain_advances_over_links_of_1000_bytes_a_second() {
     assert_progress_on_narrow_links(1_000);
 }
 
-/// See `journal/bugs/kb270-periodic-messages-fill-a-narrow-link.md`.
 #[test]
-#[should_panic = "no slot is finalized"]
 fn the_chain_advances_over_links_of_500_bytes_a_second() {
     assert_progress_on_narrow_links(500);
+}
+
+#[test]
+fn the_chain_advances_over_links_of_250_bytes_a_second() {
+    assert_progress_on_narrow_links(250);
 }
