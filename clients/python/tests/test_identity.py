@@ -12,6 +12,7 @@ from delmora import (
     Outcome,
     SignedTransfer,
     Status,
+    VerificationError,
     compute_expiry_ms,
     derive_transfer_id,
     make_dated_id,
@@ -128,3 +129,20 @@ def test_a_dated_id_depends_on_its_date_and_reference():
     for reference in ["", "RENT ", "A  B", "A\tB", "\ufeffRENT", "0777", "Müller"]:
         with pytest.raises(ValueError, match="another spelling"):
             make_dated_id(day, reference)
+
+
+def test_a_payment_over_the_cap_is_refused_for_ever(tmp_path):
+    with run_devnet(tmp_path / "net", "--net-debit-cap", "EUR=20.00") as devnet, devnet.create_client() as client:
+        transfers = [devnet.sign_transfer(), devnet.sign_transfer()]
+        [paid], [refused] = (client.submit_transfers([transfer]) for transfer in transfers)
+        devnet.run_command("settlement", "set-cap", "--member", 0, "EUR=100.00")
+        results = [refused, *client.submit_transfers(transfers[1:]), *client.look_up_transfers(0, [transfers[1].id])]
+        assert list_states([paid, *results]) == [(Status.FINALIZED, True)] + [(Status.LIMIT_EXCEEDED, True)] * 3
+        assert all(result.receipt is None and result.other_use[0] == transfers[1] for result in results)
+        receipt = refused.other_use[1]
+        with pytest.raises(VerificationError, match="did not apply"):
+            receipt.verify(devnet.genesis, transfers[1])
+        [block] = client.follow_blocks(receipt.header.slot, receipt.header.slot)
+        assert (block.transfers, block.skipped) == ([], [(transfers[1], Outcome.LIMIT_EXCEEDED)])
+        statement = client.follow_statement(0, 1, receipt.header.slot)
+        assert sum(len(slot.transfers) for part in statement for slot in part.slots) == 1

@@ -23,6 +23,9 @@ const MEMBER_BYTES: usize = 4 + 32 + 1;
 const HEAD_BYTES: usize = 4 + 8 + 8 + 32;
 /// A member's id, counts, flag and own limits.
 const IDENTITY_BYTES: usize = 4 + 8 + 8 + 1 + 17;
+/// A member's caps and totals: about 30 cycles in all currencies together, at usual amounts. The
+/// bound of [`crate::settlement`] is 30 times higher, and would enlarge every link's buffer as much.
+const ACCOUNT_BYTES: usize = 512;
 /// The links and leaders of 64 slots with 65 views each, and the failed leaders.
 const MAX_SCHEDULE_BYTES: usize = 32 << 10;
 /// A validator as a participant, with its review count, its last move, the fixed fields of its
@@ -65,9 +68,10 @@ impl MessageLimits {
         let member_count = configuration.get_members().len();
         let amendment_bytes =
             Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES + member_count * MEMBER_BYTES;
+        let account_bytes = ACCOUNT_BYTES * usize::from(configuration.get_rules().has_settlement());
         let state_bytes = MAX_SCHEDULE_BYTES
             + RevokedKeys::MAX_COUNT * size_of::<PublicKey>()
-            + member_count * (MEMBER_BYTES + HEAD_BYTES + IDENTITY_BYTES)
+            + member_count * (MEMBER_BYTES + HEAD_BYTES + IDENTITY_BYTES + account_bytes)
             + validator_count * (MAX_VALIDATOR_BYTES + MAX_PARTICIPANT_BYTES)
             + validator_count.pow(2) * MAX_PAIR_BYTES;
         Self {
