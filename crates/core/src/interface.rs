@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use delmora_mempool::Run;
+use delmora_types::api::Impairment;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
@@ -167,6 +168,8 @@ pub enum Action {
     },
     /// The highest checkpoint so far. Its slot may be above the finalized slot.
     PublishCheckpoint(Checkpoint),
+    /// Whether banks are better served by another validator has changed (L8).
+    ReportImpairment(Option<Impairment>),
     ObserveStage {
         stage: Stage,
         /// The slot of a `SlotStartTo*` stage.

@@ -375,6 +375,10 @@ impl Simulation {
             Action::CheckAssertion(scope, assertion) => {
                 self.check_assertion(node, scope, &assertion)?
             }
+            Action::ReportImpairment(impairment) => {
+                self.trace(format_args!("v{node} reports {impairment:?}"));
+                self.set_api_impairment(node, impairment);
+            }
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())
