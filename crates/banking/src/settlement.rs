@@ -3,10 +3,12 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, anyhow};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::currency::{check_currency_code, get_decimal_count};
-use delmora_types::settlement::{Account, Cycle, InitialCap};
+use delmora_types::settlement::{Account, Cycle, InitialCap, SettlementTerms};
 
 use crate::amount::{DecimalSeparator, format_amount, parse_amount};
+use crate::time::TimeMs;
 
 /// Parses `EUR=100.00`. A currency without a minor unit takes whole units.
 pub fn parse_cap(text: &str) -> Result<InitialCap> {
@@ -34,7 +36,31 @@ pub fn parse_cap(text: &str) -> Result<InitialCap> {
     })
 }
 
-/// Describes `cycle`, such as `cycle 2: slots 41 to 80, closed and unsettled`.
+/// Returns whether caps are enforced, and otherwise how to switch them on.
+pub fn describe_enforcement(are_caps_enforced: bool) -> &'static str {
+    match are_caps_enforced {
+        true => "caps are enforced",
+        false => {
+            "caps are NOT enforced; `delmora configuration propose --enforce-caps true` switches them on"
+        }
+    }
+}
+
+/// Returns one line for each of `terms`.
+pub fn describe_terms(terms: &SettlementTerms) -> Vec<String> {
+    let agent = (terms.agent_public_key).map(|key| format!("settlement agent: key {key}"));
+    let schedule = terms.schedule.map(|schedule| {
+        let time = TimeMs(schedule.compute_next_time_ms(get_unix_time_ms()));
+        format!(
+            "a cycle closes every {} ms, next at {time}",
+            schedule.interval_ms
+        )
+    });
+    let enforcement = describe_enforcement(terms.are_caps_enforced).to_owned();
+    (agent.into_iter().chain([enforcement]).chain(schedule)).collect()
+}
+
+/// Describes `cycle`, such as `cycle 2: slots 41 to 80, closed`.
 pub fn describe_cycle(cycle: &Cycle) -> String {
     let (number, first_slot) = (cycle.number, cycle.first_slot);
     match (cycle.last_slot, cycle.is_settled) {

@@ -82,6 +82,12 @@ pub enum Error {
         /// The last validator's explanation, unverified.
         reason: String,
     },
+    /// The network has no settlement agent, or the validators state that the member does not exist.
+    #[error("no caps or totals: {reason}")]
+    NoAccount {
+        /// The cause.
+        reason: String,
+    },
     /// A certificate is invalid, or lacks a permission, at every endpoint. A transfer that was sent
     /// before that may still take effect.
     #[error("no validator is usable with these certificates (last failure: {last_failure})")]

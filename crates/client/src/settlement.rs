@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use delmora_types::api::{AccountProof, ProvedState, RecordRequest};
+use delmora_types::api::{AccountProof, ProvedState, RecordRequest, SettlementStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::GovernanceRecord;
 use delmora_types::settlement::{AgentAction, AgentRecord, Cycle};
@@ -18,7 +18,7 @@ use crate::{Client, Error};
 
 /// How long a signed record stays valid. One that a failed call has sent can take effect that much later.
 const RECORD_VALIDITY_MS: u64 = 60_000;
-const NO_AGENT_MESSAGE: &str = "this network has no settlement agent, and so no caps, totals or cycles; `delmora configuration propose --settlement-agent` adds one";
+const NO_AGENT_MESSAGE: &str = "this network has no settlement agent; `delmora configuration propose --settlement-agent` adds one";
 
 /// The result of [`Client::apply_agent_action`].
 #[derive(Clone, Debug)]
@@ -98,13 +98,13 @@ impl Client {
         }
         let answers = pool.read_from_all(find_account).await?.into_iter();
         let answer = answers.reduce(Result::or).expect("a read has an answer");
-        answer.map_err(Error::Unsupported)
+        answer.map_err(|reason| Error::NoAccount { reason })
     }
 
     /// Returns the verified state, with every member's caps and totals. It needs the role auditor.
     ///
     /// # Errors
-    /// [`Error::Unsupported`] if the network has no settlement agent.
+    /// [`Error::NoAccount`] if the network has no settlement agent.
     pub async fn fetch_settlement_state(&self, cycle: Option<u64>) -> Result<ProvedState, Error> {
         let (pool, min_slot) = (&self.pool, self.wait_for_current_slot().await?);
         let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
@@ -124,8 +124,30 @@ impl Client {
             .await?;
         match proved.state.get_settlement() {
             Some(_) => Ok(proved),
-            None => Err(Error::Unsupported(NO_AGENT_MESSAGE.into())),
+            None => Err(Error::NoAccount {
+                reason: NO_AGENT_MESSAGE.into(),
+            }),
         }
+    }
+
+    /// Returns one validator's unproved terms and cycles, or `None` if it states that the network has no
+    /// settlement agent, or that the certificate lacks the role auditor or operator.
+    pub async fn fetch_settlement_status(&self) -> Result<Option<SettlementStatus>, Error> {
+        let request_status = async |endpoint: EndpointIndex| match self.pool.connections[endpoint]
+            .get_json("/v1/settlement")
+            .await
+        {
+            Err(RequestError::Http {
+                status: StatusCode::NOT_FOUND | StatusCode::FORBIDDEN,
+                ..
+            }) => Ok(None),
+            result => result.map(Some),
+        };
+        Ok((self
+            .pool
+            .read_with_failover(REQUEST_TIMEOUT, request_status)
+            .await?)
+            .1)
     }
 
     /// Signs `action` with the settlement agent's `secret_key`, and sends it until a verified state has
@@ -206,5 +228,32 @@ impl Client {
         };
         join_all(Vec::from_iter((0..self.pool.connections.len()).map(post))).await;
         std::future::pending().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_state_answers_only_for_a_cycle_that_is_closed_in_it() {
+        let cycles = [(4, Some(Slot(8))), (5, None)].map(|(number, last_slot)| Cycle {
+            number,
+            first_slot: Slot(number),
+            last_slot,
+            is_settled: false,
+        });
+        for (slot, cycle, is_answer) in [
+            (9, Some(4), true),
+            (9, Some(5), false),
+            (9, Some(6), false),
+            (9, None, false),
+            (10, Some(3), false),
+            (10, Some(5), true),
+            (10, None, true),
+        ] {
+            let result = check_selection((Slot(slot), &cycles), (Slot(10), cycle));
+            assert_eq!(result.is_ok(), is_answer, "slot {slot}, cycle {cycle:?}");
+        }
     }
 }

@@ -37,7 +37,7 @@ pub(super) struct StateParameters {
 }
 
 fn get_settlement(state: &ChainState) -> Result<&SettlementState, ApiError> {
-    let detail = "this network has no settlement agent, and so no caps, totals or cycles";
+    let detail = "this network has no settlement agent";
     (state.get_settlement()).ok_or_else(|| ApiError::not_found("settlement", detail.to_owned()))
 }
 
@@ -56,8 +56,8 @@ async fn load_state(
     let (Some(cycle), Some(settlement)) = (parameters.cycle, tip.get_settlement()) else {
         return Ok(tip);
     };
-    let (oldest, open) = (settlement.get_cycles()[0], settlement.get_open_cycle());
-    if !(1..oldest.number).contains(&cycle) || cycle > open.number {
+    let oldest = settlement.get_cycles()[0];
+    if !(1..oldest.number).contains(&cycle) {
         return Ok(tip);
     }
     let reservation = caller.connection.memory.start_reservation();

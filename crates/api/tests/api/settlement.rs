@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use delmora_api::Limits;
 use delmora_types::api::TransferStatus::LimitExceeded;
-use delmora_types::api::{TransferResult, Verdict};
-use delmora_types::governance::Operation;
+use delmora_types::api::{RecordRequest, TransferResult, Verdict};
+use delmora_types::governance::{GovernanceRecord, Operation};
+use delmora_types::settlement::{AgentAction, AgentRecord};
 use delmora_types::{Configuration, Marker, SecretKey, Transfer, TransferBody, Verifier};
 
+use crate::authority::Authority;
 use crate::deduplication::{advance_time, build_uuid_v7, finalize_next};
 use crate::fixture::*;
 use crate::identity::*;
@@ -93,5 +96,55 @@ async fn every_answer_about_a_refused_id_is_limit_exceeded() {
             );
         }
         advance_time(&fixture, 3 * WINDOW_MS);
+    }
+}
+
+#[tokio::test]
+async fn a_record_needs_a_role_the_agents_signature_and_the_next_number() {
+    let authority = Authority::new();
+    let fixture = authority.start_server(Limits::default()).await;
+    set_agent(&fixture);
+    let network_id = fixture.network.genesis.get_network_id();
+    let member_key = &fixture.network.member_keys[0].secret_key;
+    for (role, secret_key, number, expected_status, expected_text) in [
+        ("member:0", &get_agent_key(), 1, 403, "auditor or operator"),
+        // A forged record does not learn the next number.
+        ("auditor", member_key, 2, 422, "settlement agent's key"),
+        (
+            "auditor",
+            &get_agent_key(),
+            0,
+            422,
+            "expected record 1, found 0",
+        ),
+        (
+            "auditor",
+            &get_agent_key(),
+            2,
+            422,
+            "expected record 1, found 2",
+        ),
+        ("auditor", &get_agent_key(), 1, 200, "finalized_slot"),
+    ] {
+        let record = AgentRecord {
+            number,
+            expires_at_ms: u64::MAX,
+            action: AgentAction::CloseCycle { cycle: 1 },
+        };
+        let record = GovernanceRecord::sign_agent_record(&network_id, secret_key, record);
+        let url = format!("{}/v1/configuration/records", fixture.url);
+        let request = authority.issue_client(&[role]).post(url);
+        let response = request
+            .json(&RecordRequest::from_record(record))
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(
+            response.status(),
+            expected_status,
+            "{role}, record {number}"
+        );
+        let text = response.text().await.unwrap();
+        assert!(text.contains(expected_text), "{text}");
     }
 }

@@ -4,14 +4,16 @@ use std::io::{BufWriter, stdout};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use delmora_banking::amount::describe_amount;
 use delmora_banking::network::Network;
-use delmora_banking::settlement::{describe_cycle, parse_cap, write_caps};
-use delmora_banking::time::TimeMs;
+use delmora_banking::settlement::{
+    describe_cycle, describe_enforcement, describe_terms, parse_cap, write_caps,
+};
 use delmora_client::{AppliedAction, Error};
 use delmora_types::settlement::{
-    AGENT_KEY_FILE, AgentAction, CapSetting, Cycle, InitialCap, SettlementState,
+    AGENT_KEY_FILE, AgentAction, CapSetting, Cycle, InitialCap, MAX_CLOSED_CYCLE_COUNT,
+    SettlementState,
 };
 use delmora_types::{MemberId, SecretKey, print_diagnostic, print_line};
 
@@ -23,15 +25,16 @@ pub enum Command {
     Show(ReaderArguments),
     /// Sets net debit caps. A lowered cap refuses new debits and undoes nothing.
     #[command(after_help = "Example:\n  delmora settlement set-cap --member 7 EUR=250000.00")]
+    #[command(group = ArgGroup::new("owner").required(true))]
     SetCap {
         /// The new caps.
         #[arg(required = true, value_name = "CURRENCY=AMOUNT", value_parser = parse_cap)]
         caps: Vec<InitialCap>,
         /// A member that gets these caps. May be repeated.
-        #[arg(long, value_name = "ID", required_unless_present = "default")]
+        #[arg(long, value_name = "ID", group = "owner")]
         member: Vec<u32>,
         /// Sets the caps of all members that have none of their own, future ones included.
-        #[arg(long, conflicts_with = "member")]
+        #[arg(long, group = "owner")]
         default: bool,
         #[command(flatten)]
         agent: AgentArguments,
@@ -131,18 +134,14 @@ fn print_cycle(settlement: &SettlementState, number: u64) {
     );
 }
 
-fn describe_enforcement(are_caps_enforced: bool) -> &'static str {
-    match are_caps_enforced {
-        true => "caps are enforced",
-        false => {
-            "caps are NOT enforced; `delmora configuration propose --enforce-caps true` switches them on"
-        }
-    }
-}
-
-fn print_cycles(are_caps_enforced: bool, cycles: &[Cycle]) {
-    print_diagnostic!("{}", describe_enforcement(are_caps_enforced));
+fn print_cycles(cycles: &[Cycle]) {
     (cycles.iter()).for_each(|cycle| print_diagnostic!("{}", describe_cycle(cycle)));
+    if cycles.len() > MAX_CLOSED_CYCLE_COUNT && !cycles[0].is_settled {
+        print_diagnostic!(
+            "warning: no cycle can close until cycle {} is settled",
+            cycles[0].number
+        );
+    }
 }
 
 fn run_show(arguments: ReaderArguments) -> Result<()> {
@@ -151,22 +150,17 @@ fn run_show(arguments: ReaderArguments) -> Result<()> {
         let client = network.start_client()?;
         if let Some(member) = member {
             let account = client.fetch_account(member, None).await?.account;
-            print_cycles(account.are_caps_enforced, &account.cycles);
+            print_diagnostic!("{}", describe_enforcement(account.are_caps_enforced));
+            print_cycles(&account.cycles);
             return write_caps([account].into_iter(), output);
         }
         let state = client.fetch_settlement_state(None).await?.state;
         let settlement = state
             .get_settlement()
             .context("the state has no accounts")?;
-        let (terms, next_number) = (settlement.get_terms(), settlement.get_record_count() + 1);
-        if let Some(public_key) = terms.agent_public_key {
-            print_diagnostic!("agent {public_key}, whose next record is {next_number}");
-        }
-        if let Some(schedule) = terms.schedule {
-            let time = TimeMs(schedule.compute_next_time_ms(state.get_next_start_ms()));
-            print_diagnostic!("the schedule closes the open cycle at {time}");
-        }
-        print_cycles(terms.are_caps_enforced, settlement.get_cycles());
+        print_diagnostic!("{}", describe_terms(&settlement.get_terms()).join("\n"));
+        print_diagnostic!("next record: {}", settlement.get_record_count() + 1);
+        print_cycles(settlement.get_cycles());
         write_caps(settlement.iter_accounts(), output)
     };
     run_until_interrupt(work, "interrupted")

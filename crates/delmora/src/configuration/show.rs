@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use delmora_banking::settlement::describe_terms;
 use delmora_ceremony::describe_location;
 use delmora_client::Client;
 use delmora_types::api::ChangeStatus;
@@ -23,7 +24,7 @@ pub struct Arguments {
     /// A proposal to verify and describe.
     #[arg(group = "offline")]
     proposal: Option<PathBuf>,
-    /// Prints {"configuration", "changes", "identity_usage"} as JSON. Only the configuration is verified. "changes" is null if the validators contradict each other.
+    /// Prints {"configuration", "changes", "identity_usage", "settlement"} as JSON. Only the configuration is verified. "changes" is null if the validators contradict each other.
     #[arg(long, conflicts_with = "proposal")]
     json: bool,
     #[command(flatten)]
@@ -42,9 +43,14 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         let usage = usage
             .map_err(anyhow::Error::from)
             .and_then(|usage| Ok(usage?));
-        Ok((status, usage))
+        let settlement = timeout(USAGE_TIMEOUT, client.fetch_settlement_status()).await;
+        Ok((
+            status,
+            usage,
+            settlement.ok().and_then(Result::ok).flatten(),
+        ))
     };
-    let ((status, usage), configuration) = (
+    let ((status, usage, settlement), configuration) = (
         run_until_interrupt(fetch_status, "interrupted")?,
         network.get_configuration(),
     );
@@ -55,12 +61,13 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let text = match arguments.json {
         true => format!(
             "{:#}",
-            serde_json::json!({"configuration": configuration, "changes": status, "identity_usage": usage})
+            serde_json::json!({"configuration": configuration, "changes": status, "identity_usage": usage, "settlement": settlement})
         ),
         false => {
             let mut lines = describe_configuration(&configuration);
             lines
                 .extend((status.iter()).flat_map(|status| describe_status(status, &configuration)));
+            lines.extend((settlement.iter()).flat_map(|status| describe_terms(&status.terms)));
             lines.extend(usage.iter().flat_map(describe_usage));
             lines.join("\n")
         }
