@@ -1,5 +1,6 @@
 //! A validator as a process: its async runtime, signals and panics.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use std::{panic, process, thread};
 
@@ -10,20 +11,20 @@ use tokio::sync::oneshot;
 
 use crate::clock::Clock;
 use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
-use crate::threads::lower_thread_priority;
+use crate::threads::{get_api_thread_count, lower_thread_priority};
 use crate::{Config, Error, Validator};
 
 /// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Runs a validator until SIGTERM or SIGINT. The API runs on the calling thread.
+/// Runs a validator until SIGTERM or SIGINT. The API accepts on the calling thread.
 ///
 /// A panic on any thread aborts the process, because the other threads would carry on without it.
 pub fn run_validator(config: &Config) -> Result<(), Error> {
     install_panic_hook();
     log_signals(list_auxiliary_signals().chain([(libc::SIGHUP, "SIGHUP")]))?;
     let termination = watch_termination_signals()?;
-    let runtime = build_runtime()?;
+    let runtime = build_api_runtime(get_api_thread_count())?;
     let mut config = config.clone();
     if std::env::var_os("DELMORA_SKIP_BOOT_WAIT").is_none() {
         config.consensus.start_uptime_ms = Some(Clock::new().get_now().monotonic_ms);
@@ -58,9 +59,26 @@ fn install_panic_hook() {
 }
 
 fn build_runtime() -> Result<Runtime, Error> {
-    runtime::Builder::new_current_thread()
+    (runtime::Builder::new_current_thread().enable_all().build())
+        .map_err(Error::for_resource("the async runtime"))
+}
+
+/// With one I/O thread, that is the calling thread. Each client is one task, so it uses one at a time.
+fn build_api_runtime(io_thread_count: usize) -> Result<Runtime, Error> {
+    let (mut builder, worker_count) = match io_thread_count {
+        1 => (runtime::Builder::new_current_thread(), 0),
+        count => (runtime::Builder::new_multi_thread(), count),
+    };
+    let started_count = AtomicUsize::new(0);
+    // The runtime starts its workers first.
+    let get_thread_name = move || match started_count.fetch_add(1, Relaxed) < worker_count {
+        true => "api-io".to_owned(),
+        false => "api-blocking".to_owned(),
+    };
+    builder
+        .worker_threads(io_thread_count)
         .enable_all()
-        .thread_name("api-blocking")
+        .thread_name_fn(get_thread_name)
         // At a thread limit, a thread that has exited cannot be replaced.
         .thread_keep_alive(Duration::MAX)
         // At a higher priority than the verification of blocks, admission would starve the chain
@@ -149,7 +167,7 @@ mod tests {
 
     #[test]
     fn an_idle_blocking_thread_does_not_exit() {
-        let runtime = build_runtime().unwrap();
+        let runtime = build_api_runtime(1).unwrap();
         let get_thread_id = || {
             let job = runtime.spawn_blocking(|| thread::current().id());
             runtime.block_on(job).unwrap()

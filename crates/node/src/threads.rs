@@ -10,6 +10,16 @@ use crate::Error;
 
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
+/// More threads than this serve no load that a chain can finalize.
+const MAX_API_THREAD_COUNT: usize = 8;
+
+/// Returns the number of the API's I/O threads, which is also that of its admission threads.
+pub(crate) fn get_api_thread_count() -> usize {
+    if let Ok(count) = std::env::var("IO_THREADS") { return count.parse().unwrap(); } // EXPERIMENT
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    (core_count / 2).clamp(1, MAX_API_THREAD_COUNT)
+}
+
 /// Lets other threads preempt the calling one. An inherited low priority is not lowered again.
 pub(crate) fn lower_thread_priority() {
     static NORMAL_NICE: LazyLock<i32> = LazyLock::new(|| getpriority_process(None).unwrap_or(0));

@@ -27,7 +27,7 @@ use crate::operator_request::serve_operator_requests;
 use crate::repair::start_repair;
 use crate::runtime_record::{RuntimeRecordFiles, hash_data_directory, list_runtime_record_paths};
 use crate::state::{CoreSnapshot, SharedState};
-use crate::threads::Threads;
+use crate::threads::{Threads, get_api_thread_count};
 use crate::wal::WalWriter;
 use crate::{Config, Error};
 
@@ -81,7 +81,8 @@ impl Validator {
             .get_configuration()
             .get_parameters()
             .max_block_bytes;
-        let limits = Limits::for_block_size(max_block_bytes);
+        let limits = Limits {
+ thread_count: get_api_thread_count(), ..Limits::for_block_size(max_block_bytes) };
         let budgets = list_memory_budgets(&limits, &options, max_block_bytes);
         let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
         tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");

@@ -39,7 +39,7 @@ impl ClientRegistry {
     pub fn new(limits: &Limits) -> Self {
         Self {
             memory: MemoryBudget::new(limits.max_memory_bytes),
-            semaphores: Semaphores::for_server(),
+            semaphores: Semaphores::for_server(limits.thread_count),
             max_queued_jobs: limits.max_queued_jobs_per_connection,
             clients: Mutex::default(),
         }

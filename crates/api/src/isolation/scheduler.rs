@@ -71,8 +71,13 @@ impl Semaphores {
         }))
     }
 
-    pub fn for_server() -> Self {
-        Self::new(|class| class.get_permit_counts()[2])
+    /// The classes that only compute get a permit for each of `thread_count` threads.
+    pub fn for_server(thread_count: usize) -> Self {
+        use WorkClass::*;
+        Self::new(|class| match (class, class.get_permit_counts()[2]) {
+            (Submit | Completion | Query | Receipt | Tip, count) => count.max(thread_count),
+            (_, count) => count,
+        })
     }
 
     pub fn for_client() -> Self {
@@ -160,7 +165,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_job_does_not_wait_for_the_connections_of_another_client() {
-        let server = Semaphores::for_server();
+        let server = Semaphores::for_server(1);
         let busy_thread = server.acquire_permit(WorkClass::Query).await;
         let completed_count = Arc::new(AtomicUsize::new(0));
         let spawn_job = |client: &Semaphores| {
