@@ -92,7 +92,7 @@ impl Validator {
         let Recovered {
             replica,
             wal,
-            pending_transfers,
+            pending_runs,
             ..
         } = recover_replica(
             &setup,
@@ -137,8 +137,8 @@ impl Validator {
             limits,
         );
         api.register_metrics(&mut backend.registry.write());
-        api.restore_pending(&pending_transfers);
-        drop(pending_transfers);
+        api.restore_pending(&pending_runs);
+        drop(pending_runs);
 
         let sinks = Sinks {
             runtime_records,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use delmora_client::failover::{Failover, FailoverConfig, Failure, Response, TransferId};
 use delmora_types::api::FlowState;
-use delmora_types::{MemberId, Slot, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
+use delmora_types::{
+    ChainState, MemberId, Slot, Transfer, TransferBody, UnsignedBundle, ValidatorIndex,
+};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -109,7 +111,11 @@ fn sample_endpoints(
 }
 
 impl Banks {
-    pub fn new(scenario: &Scenario, region_delays_ms: &[Vec<u64>]) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        genesis_state: &ChainState,
+        region_delays_ms: &[Vec<u64>],
+    ) -> Self {
         let mut random = SmallRng::seed_from_u64(scenario.seed.rotate_left(32));
         let create_bank = |bank| {
             let endpoints = sample_endpoints(scenario, region_delays_ms, bank, &mut random);
@@ -136,7 +142,7 @@ impl Banks {
                 .map(create_bank)
                 .collect(),
             apis: (0..scenario.validator_count)
-                .map(|_| Api::new(scenario.get_member_count()))
+                .map(|_| Api::new(genesis_state))
                 .collect(),
             publications: vec![Vec::new(); scenario.validator_count],
             log: LatencyLog::default(),

@@ -3,12 +3,13 @@
 
 use std::mem;
 
-use delmora_types::{Batch, FinalizedBlock, Hash, Manifest, Outcome, Slot, TransferRef};
+use delmora_mempool::{
+    get_valid_range_ms, is_decisive, is_repetitive, iter_batch_outcomes, to_body_id,
+};
+use delmora_types::{Batch, FinalizedBlock, Hash, IdRules, Manifest, Outcome, Slot, TransferRef};
 
 use super::{Content, OFFER_LIFETIME_SLOTS, Pool};
 use crate::context::Context;
-use crate::data::backlog::get_valid_range_ms;
-use crate::data::copies::{is_decisive, is_repetitive, iter_body_ids};
 use crate::message::Envelope;
 
 /// A superseded batch stays for this many slots, while a proposal that is on its way may still need it.
@@ -16,17 +17,6 @@ const SUPERSEDED_LIFETIME_SLOTS: u64 = 2;
 /// That of a penalized origin stays charged for this many, which limits the rate at which the origin can
 /// have copies verified. With many more, a member's copies would use up an honest origin's credit.
 const PENALIZED_LIFETIME_SLOTS: u64 = 16;
-
-/// Iterates over the batches of a block with their outcomes.
-pub(in crate::data) fn iter_batch_outcomes(
-    finalized: &FinalizedBlock,
-) -> impl Iterator<Item = (&Batch, &[Outcome])> {
-    let mut outcomes = &finalized.outcomes[..];
-    finalized.block.get_batches().iter().map(move |batch| {
-        let own_outcomes = outcomes.split_off(..batch.get_transfer_count());
-        (batch, own_outcomes.expect("each transfer has an outcome"))
-    })
-}
 
 impl Pool {
     /// D7: renews the credit for the batches of a certified block, which a busy validator may verify
@@ -55,9 +45,9 @@ impl Pool {
         let lifetime_ms = OFFER_LIFETIME_SLOTS * parameters.slot_interval_ms;
         let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
         // A transfer with a later deadline may have been valid when its origin sealed it.
+        let rules = IdRules::from_configuration(context.get_committee(next));
         let is_stale = |transfer: TransferRef<'_>| {
-            *get_valid_range_ms(transfer, context.get_committee(next)).end()
-                < start_ms.saturating_sub(lifetime_ms)
+            *get_valid_range_ms(transfer, rules).end() < start_ms.saturating_sub(lifetime_ms)
         };
         for (batch, outcomes) in iter_batch_outcomes(finalized) {
             self.record_batch_outcomes(batch, outcomes, is_stale);
@@ -74,20 +64,27 @@ impl Pool {
         let entry = self.entries.entry(batch.get_digest()).or_default();
         self.copies.record_outcomes(entry.holder, batch, outcomes);
         // A block is valid with any record, so the bytes of a record count as wasted.
-        let (mut applied_bytes, mut wasted_bytes) = (0, batch.get_record().map_or(0, <[u8]>::len));
-        // The signatures and proofs of bundles are divided among all transfers.
-        let own_bytes: usize = batch.iter().map(|item| item.as_bytes().len()).sum();
-        let share_bytes = (batch.get_byte_size() - own_bytes) / batch.get_transfer_count().max(1);
-        for ((transfer, id), outcome) in batch.iter().zip(iter_body_ids(batch)).zip(outcomes) {
-            let byte_count = share_bytes + transfer.as_bytes().len();
-            match outcome {
-                Outcome::Applied | Outcome::Marked | Outcome::LimitExceeded => {
-                    applied_bytes += byte_count
+        let (mut applied_bytes, mut wasted_bytes) = match batch.get_record() {
+            Some(record) => (0, record.len()),
+            None => (batch.get_byte_size(), 0),
+        };
+        if !outcomes.iter().all(|outcome| outcome.uses_id()) {
+            // The signatures and proofs of bundles are divided among all transfers.
+            let own_bytes: usize = batch.iter().map(|item| item.as_bytes().len()).sum();
+            let share_bytes = (batch.get_byte_size() - own_bytes) / batch.get_transfer_count();
+            applied_bytes = 0;
+            for ((transfer, hash), outcome) in
+                batch.iter().zip(batch.get_body_hashes()).zip(outcomes)
+            {
+                let byte_count = share_bytes + transfer.as_bytes().len();
+                match outcome {
+                    _ if outcome.uses_id() => applied_bytes += byte_count,
+                    Outcome::Expired if !is_stale(transfer) => {}
+                    // Anyone can copy a pending transfer into an earlier position.
+                    _ if (self.copies.get_outcome(&to_body_id(hash)))
+                        .is_some_and(Outcome::uses_id) => {}
+                    _ => wasted_bytes += byte_count,
                 }
-                Outcome::Expired if !is_stale(transfer) => {}
-                // Anyone can copy a pending transfer into an earlier position.
-                _ if self.copies.get_outcome(&id).is_some_and(Outcome::uses_id) => {}
-                _ => wasted_bytes += byte_count,
             }
         }
         for offer in mem::take(&mut entry.offers) {
@@ -110,8 +107,9 @@ impl Pool {
         let next = slot.next();
         let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
         let committee = context.get_committee(next);
-        let is_expired =
-            |transfer: &TransferRef<'_>| *get_valid_range_ms(*transfer, committee).end() < start_ms;
+        let rules = IdRules::from_configuration(committee);
+        let get_deadline_ms =
+            |transfer: TransferRef<'_>| *get_valid_range_ms(transfer, rules).end();
         let mut superseded = Vec::new();
         for entry in (self.entries.values_mut()).filter(|entry| entry.has_missed_slot(slot)) {
             let Some(batch) = entry.content.get_batch() else {
@@ -119,7 +117,15 @@ impl Pool {
             };
             let is_revoked = matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, next));
             let decided_count = self.copies.count_decided(entry.holder);
-            let expired_count = batch.iter().filter(is_expired).count();
+            let iter_deadlines_ms = || batch.iter().map(get_deadline_ms);
+            let min_deadline_ms = *(entry.min_deadline_ms)
+                .get_or_insert_with(|| iter_deadlines_ms().min().unwrap_or(u64::MAX));
+            let expired_count = match min_deadline_ms < start_ms {
+                true => iter_deadlines_ms()
+                    .filter(|time_ms| *time_ms < start_ms)
+                    .count(),
+                false => 0,
+            };
             if is_revoked
                 || (entry.pins.is_empty() && is_repetitive(batch, decided_count + expired_count))
             {
