@@ -82,7 +82,9 @@ impl Validator {
             .get_parameters()
             .max_block_bytes;
         let limits = Limits {
- thread_count: get_api_thread_count(), ..Limits::for_block_size(max_block_bytes) };
+            thread_count: get_api_thread_count(),
+            ..Limits::for_block_size(max_block_bytes)
+        };
         let budgets = list_memory_budgets(&limits, &options, max_block_bytes);
         let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
         tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
