@@ -148,6 +148,7 @@ class Deployment(Devnet):
         description = run_delmora(
             *("configuration", "propose", "--config", self.operator_config, "--output", proposal),
             *("--remove-validator", *leaving, "--add-validator", *map(self.generate_validator_key, joining)),
+            *("--fault-margin", 0),  # The new set takes over while a region is down.
         )
         change_hash = description.partition("\nchange_hash ")[2].split()[0]
         for validator in self.validators[: joining[0]]:

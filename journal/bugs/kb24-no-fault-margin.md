@@ -5,8 +5,7 @@ Known from the documents' caveats. A model tester showed both forms on release 0
 **Protocol version: fixed.** Validators admitted a switch once a quorum implemented the version. The others then stopped, `submit` exited with 0, and one more failure halted the chain.
 They now admit it only if all report the version ([KB285](kb285-old-release-diverges-at-the-switch.md)). `a_version_switch_must_leave_a_fault_margin` shows it. The cost is that all validators must be running for a switch.
 
-**Validator set: open.** A new set takes over once a quorum of it has reviewed the key generation, also if its other `f` validators were never started. `submit` then exits with 3 and names them.
-`a_set_with_a_fault_margin_waits_until_its_successor_has_one` is expected to fail.
+**Validator set: fixed in version 4**, as the last section describes. Before it, a new set takes over once a quorum of it has reviewed the key generation, also if its other `f` validators were never started. `submit` then exits with 3 and names them.
 
 Options that were not taken:
 
@@ -24,3 +23,20 @@ Only the approvers know which they prefer, and a signed field for that needs a n
 The test above then passed, and three of the other 14 simulator tests that ran violated liveness: `an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync`, seed 24 of `random_changes_complete_under_random_faults` and seed 297 of the random seeds.
 Each requires that a change completes under `f` faults. The trial was dropped: it trades a halt after `f + 1` faults, which is outside the fault model, for a blocked change inside it.
 It would also miss a joining validator that stops in the `W` slots between its review and the takeover.
+
+## The signed margin
+
+The argument above leaves one party that can decide: the approvers. The operation `require_fault_margin` raises the reviews that determine the key from a quorum to a quorum and that many more,
+and participants send reviews only while as many respond. Until then the old set continues. If absent or faulty validators block the change, the approvers replace it by one with a lower margin.
+
+| Question | Choice and reason |
+|---|---|
+| A rule for every change, or an operation | An operation, which `propose` adds by default. A change without it completes under `f` faults as before, so programs that build changes keep their behavior, and the simulator's liveness checks are unchanged |
+| The default | Half of `f`, rounded up. A margin of 1 is no margin among 100, and all of `f` would let one validator block every change |
+| The encoding | A third tag of the optional key generation, so that states of version 3 keep their hashes |
+
+- **Tests.** `a_set_with_a_fault_margin_waits_until_its_successor_has_one` was the expected failure; its change now has the operation, and it also requires the takeover once the last validator runs.
+  `a_key_generation_needs_a_quorum_and_the_fault_margin` covers execution, and `a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers` the default of `propose`.
+  Three scenarios that need a takeover without a margin now pass `--fault-margin 0`.
+- **Cost.** With a region of four down, a change with the default waits for it. In a set of four, it needs all four.
+- **Limit.** Validators can still stop in the `W` slots between the key generation and the takeover. `submit` then names them.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_mempool::Run;
-use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
+use delmora_types::api::{BlockSummary, Health, SlotTrace, StatementPage, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
@@ -96,6 +96,11 @@ pub trait ChainReader: Send + Sync + 'static {
     /// The statement heads after each multiple of this slot count are stored.
     fn get_statement_period(&self) -> u64;
 
+    /// Reads the state after a published `slot` that is a multiple of [`Self::get_statement_period`].
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        (self.get_recent_state(slot)).ok_or_else(|| "this reader stores no states".into())
+    }
+
     /// Reads the stored head of `member` after a published `slot`, and its
     /// path. Returns `None` if the member joined later.
     fn read_statement_head(
@@ -126,7 +131,7 @@ pub trait ChainReader: Send + Sync + 'static {
     fn has_quorum(&self, checkpoint: &Checkpoint) -> bool;
 }
 
-/// The condition of the process. No method blocks.
+/// The condition of the process. Only the methods `read_*` may block.
 pub trait HealthReporter: Send + Sync + 'static {
     /// Returns the body of `GET /v1/status`.
     fn get_status(&self) -> Status;
@@ -143,6 +148,11 @@ pub trait HealthReporter: Send + Sync + 'static {
     /// Returns the `health` of `GET /v1/status`.
     fn get_health(&self) -> Health {
         Health::default()
+    }
+
+    /// Reads what this process or an earlier one observed of `slot`.
+    fn read_slot_trace(&self, _slot: Slot) -> Option<SlotTrace> {
+        None
     }
 
     /// Returns all metrics in the OpenMetrics text format.
