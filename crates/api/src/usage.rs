@@ -43,10 +43,15 @@ impl UsageTracker {
 
     pub fn record_block(&self, finalized: &FinalizedBlock) {
         let mut counts = BTreeMap::<_, u64>::new();
-        for (transfer, outcome) in finalized.iter_outcomes() {
-            let key = transfer.get_key();
-            if outcome.uses_id() && key.get_kind() != IdKind::Dated {
-                *counts.entry(key.debtor_member).or_default() += 1;
+        for (batch, outcomes) in finalized.block.iter_batch_items(&finalized.outcomes) {
+            let mut transfers = batch.iter().zip(outcomes);
+            for (member, positions) in batch.iter_member_ranges() {
+                let uses = (transfers.by_ref().take(positions.len())).filter(|(transfer, outcome)| {
+                    outcome.uses_id() && transfer.get_key().get_kind() != IdKind::Dated
+                });
+                if let count @ 1.. = uses.count() {
+                    *counts.entry(member).or_default() += count as u64;
+                }
             }
         }
         let recent = &mut *self.recent_ids.lock();

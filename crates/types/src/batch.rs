@@ -13,7 +13,7 @@ use bytes::Bytes;
 use crate::bundle::SignatureReader;
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
-use crate::merkle::{TreeKind, write_transfer_leaf};
+use crate::merkle::{MerkleTree, TreeKind, write_transfer_leaf};
 use crate::multiproof::PartialTree;
 use crate::{Hash, MemberId, Result, Transfer, TransferKey, TransferRef, codec};
 
@@ -33,6 +33,9 @@ struct Contents {
     body_hashes: Box<[Hash]>,
     /// Empty after [`Batch::decode_part`] and [`Batch::concatenate`], until it is needed.
     digest: OnceLock<Hash>,
+    /// The tree of a digest that was computed on demand. Such a batch is its origin's, which builds
+    /// receipts from the tree.
+    tree: OnceLock<MerkleTree>,
 }
 
 #[derive(Default)]
@@ -169,6 +172,7 @@ impl Batch {
             layout: Layout::default(),
             body_hashes: Box::default(),
             digest: Hash::compute(&[&[RECORD_DIGEST_TAG], record]).into(),
+            tree: OnceLock::new(),
         }))
     }
 
@@ -180,7 +184,9 @@ impl Batch {
     /// Validates concatenated transfers and runs and computes the digest, without copying `bytes`.
     /// Signatures are not verified.
     pub fn decode(bytes: Bytes) -> Result<Self> {
-        Self::decode_part(bytes).inspect(|batch| _ = batch.get_digest())
+        let batch = Self::decode_part(bytes)?;
+        (batch.0.digest).get_or_init(|| TreeKind::Transfers.compute_root(batch.hash_leaves()));
+        Ok(batch)
     }
 
     /// Like [`Self::decode`], but leaves the digest to its first use. A part of [`Self::concatenate`] needs none.
@@ -201,16 +207,27 @@ impl Batch {
             layout,
             body_hashes: body_hashes[..].into(),
             digest: OnceLock::new(),
+            tree: OnceLock::new(),
         })))
     }
 
     /// The Merkle root of the transfers.
     #[inline]
     pub fn get_digest(&self) -> Hash {
-        *self.0.digest.get_or_init(|| {
-            let leaves = hash_transfer_leaves(self.iter(), self.get_body_hashes());
-            TreeKind::Transfers.compute_root(leaves)
-        })
+        *(self.0.digest).get_or_init(|| self.0.tree.get_or_init(|| self.hash_tree()).compute_root())
+    }
+
+    fn hash_leaves(&self) -> Vec<Hash> {
+        hash_transfer_leaves(self.iter(), self.get_body_hashes())
+    }
+
+    pub(crate) fn hash_tree(&self) -> MerkleTree {
+        MerkleTree::new(TreeKind::Transfers, self.hash_leaves())
+    }
+
+    /// Returns [`Self::hash_tree`] if the batch has kept it.
+    pub(crate) fn get_cached_tree(&self) -> Option<&MerkleTree> {
+        self.0.tree.get()
     }
 
     /// The concatenated transfers.

@@ -34,6 +34,7 @@ impl Batch {
         }
         Self(Arc::new(Contents {
             digest: OnceLock::new(),
+            tree: OnceLock::new(),
             bytes: bytes.into(),
             layout,
             body_hashes: body_hashes.into(),

@@ -4,7 +4,6 @@ use std::sync::OnceLock;
 
 use super::batch_proof::{BatchProof, Leaf};
 use super::{Paths, ReceiptPaths};
-use crate::batch::hash_transfer_leaves;
 use crate::bundle::SignatureReader;
 use crate::merkle::{MerkleTree, TreeKind, hash_batch_leaf};
 use crate::multiproof::PartialTree;
@@ -80,11 +79,8 @@ impl ReceiptBuilder {
             remaining = rest;
             let leaf_indexes =
                 (selected.iter()).map(|index| (index + batch.get_transfer_count() - end) as u32);
-            let tree = self.transfer_trees[batch_index].get_or_init(|| {
-                MerkleTree::new(
-                    TreeKind::Transfers,
-                    hash_transfer_leaves(batch.iter(), batch.get_body_hashes()),
-                )
+            let tree = (batch.get_cached_tree()).unwrap_or_else(|| {
+                self.transfer_trees[batch_index].get_or_init(|| batch.hash_tree())
             });
             let proof = BatchProof::new(
                 PartialTree::from_tree(tree, leaf_indexes.clone().collect()),
