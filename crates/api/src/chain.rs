@@ -13,7 +13,7 @@ use crate::backend::{BackendError, ChainReader};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
-use crate::limits::{ARCHIVED_BLOCK_BYTES, Limits};
+use crate::limits::ARCHIVED_BLOCK_BYTES;
 use crate::transfers::block_receipts::BlockReceipts;
 use crate::transfers::path_cache::PathCache;
 use crate::transfers::path_search::PathSearches;
@@ -84,16 +84,21 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(reader: Arc<dyn ChainReader>, finalized_slot: Slot, limits: &Limits) -> Self {
+    pub fn new(reader: Arc<dyn ChainReader>, finalized_slot: Slot) -> Self {
         Self {
             path_searches: PathSearches::default(),
             path_cache: PathCache::default(),
             reader,
             finalized_slot: watch::Sender::new(finalized_slot),
-            recent_blocks: BlockCache::new(limits.max_recent_block_bytes),
+            recent_blocks: BlockCache::new(0),
             archived_blocks: BlockCache::new(ARCHIVED_BLOCK_BYTES),
             recent_summaries: Mutex::default(),
         }
+    }
+
+    /// Sets the size of the cache of recent blocks, from the next block on.
+    pub fn set_recent_block_bytes(&self, max_bytes: usize) {
+        self.recent_blocks.lock().max_bytes = max_bytes;
     }
 
     pub fn append_block(&self, block: Arc<FinalizedBlock>, summary: BlockSummary) {

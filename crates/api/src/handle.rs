@@ -44,7 +44,7 @@ impl Api {
         let metrics = Metrics::new();
         let tip = reader.get_chain_state();
         let pending = Arc::new(PendingRuns::new(&limits, &tip, &metrics));
-        let chain = Arc::new(Chain::new(reader.clone(), tip.get_link().slot, &limits));
+        let chain = Arc::new(Chain::new(reader.clone(), tip.get_link().slot));
         let create_admitter = |submitter| {
             let (pending, chain, reader) = (pending.clone(), chain.clone(), reader.clone());
             Admitter::new(
@@ -158,6 +158,10 @@ impl Api {
             self.state.skipped_repeats.record_block(&block);
         }
         self.state.usage.record_block(&block);
+        let max_recent_block_bytes = self.state.compute_scaled_limits().max_recent_block_bytes;
+        self.state
+            .chain
+            .set_recent_block_bytes(max_recent_block_bytes);
         let clock_ms = (self.state.admitter.as_ref()).map_or_else(get_unix_time_ms, |admitter| {
             admitter.submitter.get_clock_ms()
         });

@@ -9,14 +9,11 @@ pub(crate) const HTTP_BUFFER_BYTES: usize = 32 << 10;
 
 /// Serves runs of lookups in one old block with one read.
 pub(crate) const ARCHIVED_BLOCK_BYTES: usize = 2 << 20;
-/// At the default block size, this holds about 2.5 s of the reference load, which covers the retries
-/// of a client failover.
-const RECENT_BLOCK_COUNT: usize = 4;
-const MIN_MEMORY_BYTES: usize = 256 << 20;
 /// A request with its results takes about ten times its wire size, and results exist for one slot.
 const MEMORY_BLOCK_COUNT: usize = 16;
 
-/// Bounds on what clients can make a validator hold. `docs/api.md` lists the defaults.
+/// Bounds on what clients can make a validator hold, before [`Limits::scale_to_block_size`].
+/// `docs/api.md` lists the defaults.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// Transfers in one submission.
@@ -44,21 +41,28 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Returns the limits with which one validator can fill blocks of `max_block_bytes`, on one thread.
-    pub fn for_block_size(max_block_bytes: usize) -> Self {
-        let max_block_bytes = max_block_bytes.max(Parameters::new(0).max_block_bytes);
-        let pending = PendingLimits::for_block_size(max_block_bytes);
+    /// Returns the limits in force on a chain with `max_block_bytes`, with which one validator can fill its blocks.
+    pub fn scale_to_block_size(&self, max_block_bytes: usize) -> Self {
+        let default_bytes = Parameters::new(0).max_block_bytes;
+        if max_block_bytes <= default_bytes {
+            return self.clone();
+        }
+        let pending = self
+            .get_pending_limits()
+            .scale_to_block_size(max_block_bytes);
         Self {
-            max_transfers_per_request: MAX_TRANSFERS_PER_REQUEST,
-            max_request_bytes: MAX_REQUEST_BYTES,
-            max_memory_bytes: MIN_MEMORY_BYTES.max(MEMORY_BLOCK_COUNT * max_block_bytes),
-            max_timeout_ms: MAX_TIMEOUT_MS,
+            max_memory_bytes: (self.max_memory_bytes).max(MEMORY_BLOCK_COUNT * max_block_bytes),
             max_member_pending_bytes: pending.max_member_bytes,
             max_pending_bytes: pending.max_total_bytes,
-            max_connections: 2560,
-            max_queued_jobs_per_connection: 1024,
-            max_recent_block_bytes: RECENT_BLOCK_COUNT * max_block_bytes,
-            thread_count: 1,
+            max_recent_block_bytes: self.max_recent_block_bytes * max_block_bytes / default_bytes,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn get_pending_limits(&self) -> PendingLimits {
+        PendingLimits {
+            max_member_bytes: self.max_member_pending_bytes,
+            max_total_bytes: self.max_pending_bytes,
         }
     }
 
@@ -70,6 +74,19 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self::for_block_size(0)
+        let pending = PendingLimits::default();
+        Self {
+            max_transfers_per_request: MAX_TRANSFERS_PER_REQUEST,
+            max_request_bytes: MAX_REQUEST_BYTES,
+            max_memory_bytes: 256 << 20,
+            max_timeout_ms: MAX_TIMEOUT_MS,
+            max_member_pending_bytes: pending.max_member_bytes,
+            max_pending_bytes: pending.max_total_bytes,
+            max_connections: 2560,
+            max_queued_jobs_per_connection: 1024,
+            // Four full blocks, or 2.5 s of the reference load, which covers the retries of a failover.
+            max_recent_block_bytes: 8_000_000,
+            thread_count: 1,
+        }
     }
 }

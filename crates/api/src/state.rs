@@ -27,6 +27,7 @@ pub(crate) struct State {
     pub reader: Arc<dyn ChainReader>,
     pub health: Arc<dyn HealthReporter>,
     pub attester: Option<Arc<dyn Attester>>,
+    /// Those that depend on the block size are in force as [`Self::compute_scaled_limits`].
     pub limits: Limits,
     pub chain: Arc<Chain>,
     pub followers: FollowerQueue,
@@ -64,6 +65,12 @@ impl State {
         (self.admitter.as_ref()).ok_or_else(|| {
             ApiError::service_unavailable("this server is read-only; use a validator")
         })
+    }
+
+    pub fn compute_scaled_limits(&self) -> Limits {
+        let tip = self.reader.get_chain_state();
+        let parameters = tip.get_configuration().get_parameters();
+        self.limits.scale_to_block_size(parameters.max_block_bytes)
     }
 
     pub fn get_attester(&self) -> Result<&Arc<dyn Attester>, ApiError> {

@@ -46,9 +46,10 @@ impl UsageTracker {
         for (batch, outcomes) in finalized.block.iter_batch_items(&finalized.outcomes) {
             let mut transfers = batch.iter().zip(outcomes);
             for (member, positions) in batch.iter_member_ranges() {
-                let uses = (transfers.by_ref().take(positions.len())).filter(|(transfer, outcome)| {
-                    outcome.uses_id() && transfer.get_key().get_kind() != IdKind::Dated
-                });
+                let uses =
+                    (transfers.by_ref().take(positions.len())).filter(|(transfer, outcome)| {
+                        outcome.uses_id() && transfer.get_key().get_kind() != IdKind::Dated
+                    });
                 if let count @ 1.. = uses.count() {
                     *counts.entry(member).or_default() += count as u64;
                 }

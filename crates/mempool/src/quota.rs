@@ -4,15 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ahash::HashMap;
-use delmora_types::MemberId;
+use delmora_types::{Configuration, MemberId, Parameters};
 
-/// The least limit on the memory of all runs.
-const MIN_TOTAL_BYTES: usize = 32_000_000;
-const TOTAL_BLOCK_COUNT: usize = 16;
-/// A run takes about twice its wire size and stays for three slots, so one member can fill every block.
-const MEMBER_BLOCK_COUNT: usize = 7;
-
-/// Limits on the sum of [`crate::Run::get_pending_size`].
+/// Limits on the sum of [`crate::Run::get_pending_size`], at the default `max_block_bytes` or below.
+/// They grow in proportion to a larger one.
 #[derive(Clone, Copy, Debug)]
 pub struct PendingLimits {
     /// Over the runs of one member.
@@ -22,19 +17,26 @@ pub struct PendingLimits {
 }
 
 impl PendingLimits {
-    /// Returns the limits for a chain with `max_block_bytes`.
-    pub fn for_block_size(max_block_bytes: usize) -> Self {
-        let max_total_bytes = MIN_TOTAL_BYTES.max(TOTAL_BLOCK_COUNT * max_block_bytes);
+    /// Returns the limits in force on a chain with `max_block_bytes`.
+    pub fn scale_to_block_size(self, max_block_bytes: usize) -> Self {
+        let default_bytes = Parameters::new(0).max_block_bytes;
+        let scale =
+            |limit: usize| limit.saturating_mul(max_block_bytes.max(default_bytes)) / default_bytes;
         Self {
-            max_member_bytes: max_total_bytes / TOTAL_BLOCK_COUNT * MEMBER_BLOCK_COUNT,
-            max_total_bytes,
+            max_member_bytes: scale(self.max_member_bytes),
+            max_total_bytes: scale(self.max_total_bytes),
         }
     }
 }
 
 impl Default for PendingLimits {
     fn default() -> Self {
-        Self::for_block_size(0)
+        Self {
+            // Seven blocks. A run takes about twice its wire size and stays for three slots, so one
+            // member can fill every block.
+            max_member_bytes: 14_000_000,
+            max_total_bytes: 32_000_000,
+        }
     }
 }
 
@@ -81,8 +83,10 @@ impl Drop for Charge {
 /// admitted. Beyond its share a member may hold no more than twice what remains free of the other
 /// two thirds, so `k` saturating members converge on `2 / (2k + 1)` each.
 pub(crate) struct Quota {
+    base_limits: PendingLimits,
+    /// Those for the current block size.
     limits: PendingLimits,
-    pub member_count: usize,
+    member_count: usize,
     member_bytes: HashMap<MemberId, Arc<AtomicUsize>>,
     pub total_bytes: Arc<AtomicUsize>,
 }
@@ -90,11 +94,18 @@ pub(crate) struct Quota {
 impl Quota {
     pub fn new(limits: PendingLimits, member_count: usize) -> Self {
         Self {
+            base_limits: limits,
             limits,
             member_count,
             member_bytes: HashMap::default(),
             total_bytes: Arc::default(),
         }
+    }
+
+    pub fn apply_configuration(&mut self, configuration: &Configuration) {
+        self.member_count = configuration.get_members().len();
+        let max_block_bytes = configuration.get_parameters().max_block_bytes;
+        self.limits = self.base_limits.scale_to_block_size(max_block_bytes);
     }
 
     pub fn get_member_bytes(&self, member: MemberId) -> usize {

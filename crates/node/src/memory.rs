@@ -19,6 +19,7 @@ pub(crate) fn list_memory_budgets(
     options: &LedgerOptions,
     max_block_bytes: usize,
 ) -> [(&'static str, usize); 9] {
+    let limits = limits.scale_to_block_size(max_block_bytes);
     // The API admits no work while key lists are missing.
     let key_list_bytes =
         get_max_key_list_bytes(max_block_bytes) + options.index.get_max_load_bytes();

@@ -15,9 +15,6 @@ const MAX_API_THREAD_COUNT: usize = 8;
 
 /// Returns the number of the API's I/O threads, which is also that of its admission threads.
 pub(crate) fn get_api_thread_count() -> usize {
-    if let Ok(count) = std::env::var("IO_THREADS") {
-        return count.parse().unwrap();
-    } // EXPERIMENT
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     (core_count / 2).clamp(1, MAX_API_THREAD_COUNT)
 }

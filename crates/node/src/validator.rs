@@ -84,7 +84,7 @@ impl Validator {
             .max_block_bytes;
         let limits = Limits {
             thread_count: get_api_thread_count(),
-            ..Limits::for_block_size(max_block_bytes)
+            ..Limits::default()
         };
         let budgets = list_memory_budgets(&limits, &options, max_block_bytes);
         let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();

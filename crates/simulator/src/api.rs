@@ -140,14 +140,13 @@ pub(crate) struct Api {
 
 impl Api {
     pub fn new(tip: &ChainState) -> Self {
-        let max_block_bytes = tip.get_configuration().get_parameters().max_block_bytes;
         Self {
             published: Slot(0),
             proved_slots: BTreeSet::new(),
             unread_requests: Vec::new(),
             open_requests: Vec::new(),
             next_deadline_ms: 0,
-            table: PendingTable::new(PendingLimits::for_block_size(max_block_bytes), tip),
+            table: PendingTable::new(PendingLimits::default(), tip),
             resolved: tip.get_link().slot,
             impairment: None,
         }

@@ -44,7 +44,7 @@ impl Priority {
 
 /// The memory of all clients.
 pub(crate) struct MemoryBudget {
-    pub max_bytes: usize,
+    max_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
     /// The part of `used_bytes` that belongs to no client.
     shared_bytes: AtomicUsize,
@@ -53,10 +53,18 @@ pub(crate) struct MemoryBudget {
 impl MemoryBudget {
     pub fn new(max_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
-            max_bytes,
+            max_bytes: max_bytes.into(),
             used_bytes: AtomicUsize::new(0),
             shared_bytes: AtomicUsize::new(0),
         })
+    }
+
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_bytes.load(Relaxed)
+    }
+
+    pub fn set_max_bytes(&self, max_bytes: usize) {
+        self.max_bytes.store(max_bytes, Relaxed);
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -108,7 +116,9 @@ impl ClientMemory {
 
     pub fn get_headroom(&self, priority: Priority) -> Option<usize> {
         let budget = &self.budget;
-        let free_bytes = budget.max_bytes.saturating_sub(budget.get_used_bytes());
+        let free_bytes = budget
+            .get_max_bytes()
+            .saturating_sub(budget.get_used_bytes());
         priority.compute_headroom(self.used_bytes.load(Relaxed), free_bytes)
     }
 
@@ -156,7 +166,7 @@ impl ConnectionMemory {
         let (budget, byte_count) = (self.client.budget.clone(), bytes.len());
         budget.used_bytes.fetch_add(byte_count, Relaxed);
         let shared_bytes = budget.shared_bytes.fetch_add(byte_count, Relaxed) + byte_count;
-        let is_admitted = shared_bytes <= budget.max_bytes / 4;
+        let is_admitted = shared_bytes <= budget.get_max_bytes() / 4;
         let buffer = SharedBuffer { bytes, budget };
         is_admitted.then(|| Bytes::from_owner(buffer))
     }
@@ -226,7 +236,7 @@ impl Reservation {
     /// Reserves `byte_count` more bytes before they are allocated.
     pub fn add_bytes(&self, byte_count: usize, priority: Priority) -> Result<(), ApiError> {
         if !self.connection.has_capacity(byte_count, priority) {
-            let limit = self.connection.client.budget.max_bytes;
+            let limit = self.connection.client.budget.get_max_bytes();
             return Err(ApiError::share_exhausted("max_memory_bytes", limit));
         }
         self.byte_count.fetch_add(byte_count, Relaxed);

@@ -35,7 +35,7 @@ impl ConnectionPool {
         let pool = Self {
             connections: ConnectionTable::new(),
             handshakes: ConnectionTable::new(),
-            clients: ClientRegistry::new(&state.limits),
+            clients: ClientRegistry::new(&state.compute_scaled_limits()),
             state,
         };
         let max_connections = pool.get_max_connections();
@@ -113,6 +113,8 @@ impl ConnectionPool {
             for connection in self.connections.list_by_client().iter().flatten() {
                 connection.measure_memory();
             }
+            let max_bytes = self.state.compute_scaled_limits().max_memory_bytes;
+            self.clients.memory.set_max_bytes(max_bytes);
             self.enforce_memory_limit();
             self.clients.remove_unused_clients();
             self.update_gauges();
@@ -138,7 +140,7 @@ impl ConnectionPool {
             })
             .collect();
         let mut total_bytes: usize = clients.iter().map(|(bytes, _)| bytes).sum();
-        let max_bytes = self.clients.memory.max_bytes;
+        let max_bytes = self.clients.memory.get_max_bytes();
         let is_exceeded = |priority: Priority, client_bytes, total_bytes| {
             let free_bytes = max_bytes.saturating_sub(total_bytes);
             (priority.compute_headroom(client_bytes, free_bytes)).is_none()

@@ -27,20 +27,21 @@ impl<'a> CandidateDecoder<'a> {
     /// Moves the next transfers from the front of `input` to `candidates`, and returns their number.
     /// A malformed single transfer does not affect the others.
     pub fn decode_next(&mut self, input: &mut &[u8]) -> Result<usize> {
-        let member = match WireItem::measure_prefix(input) {
-            Ok(item) => item.first_key.debtor_member,
+        let first_key = match WireItem::measure_prefix(input) {
+            Ok(item) => item.first_key,
             Err(error) => {
                 let malformed = SubmitRequest::skip_malformed(input, error)?;
                 self.candidates.push(Candidate::Malformed(malformed.into()));
                 return Ok(1);
             }
         };
-        if let Some(pending) = self.table.find_resent_run(input) {
+        if let Some(pending) = self.table.find_resent_run(first_key, input) {
             *input = &input[pending.run.as_bytes().len()..];
             let transfer_count = pending.run.get_transfer_count();
             self.candidates.push(Candidate::Resent(pending));
             return Ok(transfer_count);
         }
+        let member = first_key.debtor_member;
         let free_bytes = (self.free_bytes.entry(member))
             .or_insert_with(|| self.table.get_admissible_bytes(member));
         if *free_bytes == 0 {

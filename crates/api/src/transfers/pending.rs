@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
-use delmora_mempool::{PendingLimits, PendingTable, Resolution, Verdict};
+use delmora_mempool::{PendingTable, Resolution, Verdict};
 use delmora_types::{ChainState, FinalizedBlock, ReceiptBuilder, TransferKey};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -23,12 +23,8 @@ pub(crate) struct PendingRuns {
 
 impl PendingRuns {
     pub fn new(limits: &Limits, tip: &ChainState, metrics: &Metrics) -> Self {
-        let limits = PendingLimits {
-            max_member_bytes: limits.max_member_pending_bytes,
-            max_total_bytes: limits.max_pending_bytes,
-        };
         Self {
-            table: PendingTable::new(limits, tip),
+            table: PendingTable::new(limits.get_pending_limits(), tip),
             started_at: Instant::now(),
             finality_seconds: metrics.finality_seconds.clone(),
         }

@@ -6,11 +6,13 @@ use delmora_types::api::TransferStatus::{Overloaded, Pending};
 use delmora_types::api::{
     FlowState, Impairment, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
 };
-use delmora_types::{Slot, Transfer, TransferBody};
+use delmora_types::governance::{Change, GovernanceRecord, Operation};
+use delmora_types::{Slot, Transfer, TransferBody, View};
 use reqwest::Response;
 use tokio::task::JoinHandle;
 
 use crate::authority::Authority;
+use crate::configuration::{approve_change, build_change};
 use crate::fixture::*;
 
 fn parse_flow_state(response: &Response) -> FlowState {
@@ -122,4 +124,23 @@ async fn a_client_learns_only_the_window_of_its_own_member() {
     assert_eq!(parse_flow_state(&unnamed), own);
     let other = probe_member(&fixture, &client, 0).await;
     assert_eq!(other, FlowState::default());
+}
+
+#[tokio::test]
+async fn the_window_grows_with_a_change_of_the_block_size() {
+    let fixture = Fixture::start().await;
+    let old_state = probe_member(&fixture, &fixture.client, 0).await;
+    let max_block_bytes = 16_000_000;
+    let change = Change {
+        operations: vec![Operation::SetMaxBlockBytes { max_block_bytes }],
+        ..build_change(1)
+    };
+    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
+    let new_state = probe_member(&fixture, &fixture.client, 0).await;
+    assert_eq!(
+        (old_state.window_bytes, new_state.window_bytes),
+        (Some(7_000_000), Some(56_000_000))
+    );
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use delmora_execution::get_validity_ms;
-use delmora_types::{ChainState, Marker, TransferRef, WireItem};
+use delmora_types::{ChainState, Marker, TransferKey, TransferRef};
 
 use super::rules::is_outdated;
 use super::run::{PendingRun, Placement, Placements};
@@ -75,9 +75,9 @@ enum Fate<W> {
 }
 
 impl<W> PendingTable<W> {
-    /// Returns the run with whose bytes `input` starts, if all its transfers are unresolved.
-    pub fn find_resent_run(&self, input: &[u8]) -> Option<Arc<PendingRun<W>>> {
-        let key = WireItem::measure_prefix(input).ok()?.first_key;
+    /// Returns the run with whose bytes `input` starts, if all its transfers are unresolved. `key` is the
+    /// first in `input`.
+    pub fn find_resent_run(&self, key: TransferKey, input: &[u8]) -> Option<Arc<PendingRun<W>>> {
         let shard = self.lock_shard(key.debtor_member);
         let mut records = (shard.iter_entries(key)).map(|entry| shard.get_record(entry).0);
         let found = records.find(|record| {

@@ -91,7 +91,7 @@ impl<W> PendingTable<W> {
         let admitted_ms = resolutions.iter().map(|item| item.run.admitted_ms).min();
         publish(admitted_ms.map_or(0, |admitted_ms| monotonic_ms.saturating_sub(admitted_ms)));
         let configuration = tip.get_configuration();
-        self.quota.lock().member_count = configuration.get_members().len();
+        self.quota.lock().apply_configuration(configuration);
         let timing = BlockTiming {
             slot: finalized.link.slot,
             slot_interval_ms: configuration.get_parameters().slot_interval_ms,

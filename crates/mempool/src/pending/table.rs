@@ -53,7 +53,8 @@ impl<W> PendingTable<W> {
     /// Returns an empty table whose first block follows `tip`.
     pub fn new(limits: PendingLimits, tip: &ChainState) -> Self {
         let configuration = tip.get_configuration();
-        let quota = Quota::new(limits, configuration.get_members().len());
+        let mut quota = Quota::new(limits, configuration.get_members().len());
+        quota.apply_configuration(configuration);
         Self {
             shards: std::array::from_fn(|_| Mutex::new(Shard::new(configuration))),
             total_bytes: quota.total_bytes.clone(),

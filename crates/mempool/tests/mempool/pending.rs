@@ -121,11 +121,19 @@ fn a_copy_attaches_to_the_pending_run_and_only_another_signature_is_verified() {
     fixture.insert_run('a', &bundle);
     let (charged_bytes, run) = (fixture.table.get_total_bytes(), to_run(&bundle));
     let request = [run.as_bytes(), run.as_bytes()].concat();
-    assert_eq!(fixture.table.find_resent_run(&request).unwrap().waiter, 'a');
+    let first_key = bundle[0].as_ref().get_key();
+    assert_eq!(
+        fixture
+            .table
+            .find_resent_run(first_key, &request)
+            .unwrap()
+            .waiter,
+        'a'
+    );
     assert!(
         (fixture
             .table
-            .find_resent_run(to_run(&bundle[..9]).as_bytes()))
+            .find_resent_run(first_key, to_run(&bundle[..9]).as_bytes()))
         .is_none()
     );
     assert_eq!(
@@ -140,7 +148,7 @@ fn a_copy_attaches_to_the_pending_run_and_only_another_signature_is_verified() {
         [(0..2, Ok(('a', 8))), (2..4, Ok(('b', 0)))]
     );
     fixture.finalize_block(&[&bundle[9..]]);
-    assert!(fixture.table.find_resent_run(&request).is_none());
+    assert!(fixture.table.find_resent_run(first_key, &request).is_none());
 }
 
 #[test]

@@ -15,6 +15,10 @@ use crate::{
     Slot, SlotProof, Transfer, codec, merkle,
 };
 
+/// The usual sizes of a finalized result and of its row, for which memory is reserved.
+const RESULT_BYTES: usize = 48;
+const ROW_BYTES: usize = 112;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 struct BinaryAbsence {
     /// An index in [`PartialResponse::attestations`].
@@ -319,7 +323,8 @@ impl SubmitResponse {
                     .map(|receipt| (receipt, None)),
             );
         }
-        let (mut bytes, mut table) = (Vec::new(), Vec::new());
+        let mut bytes = Vec::with_capacity(self.results.len() * RESULT_BYTES);
+        let mut table = Vec::with_capacity(inputs.len() * ROW_BYTES);
         let mut encoder = Encoder {
             references: write_table(&inputs, &mut table)?.into_iter(),
             slot_proofs: BTreeMap::new(),
