@@ -58,6 +58,21 @@ impl Simulation {
         self.submit_transfers(origin, vec![transfer]);
     }
 
+    /// Submits a UUIDv7 whose range ended before the genesis, which version 3 pays all the same.
+    /// Returns the false claim that the id is unused.
+    pub fn submit_stale_dated_id(&mut self, origin: ValidatorIndex) -> AbsenceClaim {
+        let time_ms = START_WALL_MS - 2 * self.scenario.parameters.get_deduplication_window_ms();
+        let body = TransferBody {
+            id: build_uuid_v7(time_ms, 0).to_be_bytes(),
+            ..self.create_body()
+        };
+        self.submit_transfers(origin, vec![self.keyring.sign_transfer(&body)]);
+        AbsenceClaim {
+            key: get_key(&body),
+            expires_at_ms: AbsenceClaim::WHOLE_ID,
+        }
+    }
+
     /// Returns a known payment, or `fresh`, which replaces a random one.
     fn choose_payment(&mut self, mut fresh: TransferBody) -> TransferBody {
         let (random, payments) = (&mut self.random, &mut self.workload.payments);

@@ -7,6 +7,9 @@ use delmora_types::{
     FailedLeaders, Genesis, Hash, LeaderSchedule, Manifest, Parameters, Slot, ValidatorIndex,
 };
 
+/// The delay of a block whose slot has waited for a leader.
+const DEADLINE_MS: u64 = 200;
+
 #[derive(Clone)]
 struct Chain {
     genesis: Genesis,
@@ -130,15 +133,21 @@ fn the_four_leaders_of_a_slot_are_from_four_regions() {
     }
 }
 
+/// In version 4 a backup decides one bit, as a leader does by failing: whether its block is late.
 #[test]
 fn the_contents_of_a_timely_block_do_not_change_the_leaders() {
-    let chain = Chain::new(16, Parameters::new(0));
-    let [first, second] = [0, 1_999].map(|delay_ms| {
-        chain
-            .clone()
-            .finalize_slots(300, delay_ms, |leader| leader > 1)
-    });
-    assert_eq!(first, second);
+    let skip_delay_ms = FailedLeaders::MAX_SKIP_DELAY_MS;
+    for (version, delays_ms) in [
+        (3, [0, 1_999]),
+        (4, [0, skip_delay_ms]),
+        (4, [skip_delay_ms + 1, 1_999]),
+    ] {
+        let mut chain = Chain::new(16, Parameters::new(0));
+        chain.genesis = chain.genesis.with_protocol_version(version).unwrap();
+        let [first, second] = delays_ms
+            .map(|delay_ms| (chain.clone()).finalize_slots(300, delay_ms, |leader| leader > 1));
+        assert_eq!(first, second);
+    }
 }
 
 #[test]
@@ -147,7 +156,7 @@ fn a_failed_leader_is_passed_over_from_one_window_later_until_its_failure_expire
     let healthy_slots = chain.clone().finalize_slots(64, 0, |_| true);
     let failed = healthy_slots[0][0];
     assert_eq!(
-        chain.finalize_slots(64, 0, |leader| leader != failed),
+        chain.finalize_slots(64, DEADLINE_MS, |leader| leader != failed),
         healthy_slots
     );
     let leaders =
@@ -160,8 +169,27 @@ fn a_failed_leader_is_passed_over_from_one_window_later_until_its_failure_expire
 }
 
 #[test]
+fn version_4_passes_over_only_leaders_that_have_delayed_a_slot() {
+    let skip_delay_ms = FailedLeaders::MAX_SKIP_DELAY_MS;
+    for (version, delay_ms, expected_count) in [
+        (3, 0, 15),
+        (4, skip_delay_ms, 16),
+        (4, skip_delay_ms + 1, 15),
+    ] {
+        let mut chain = Chain::new(16, Parameters::new(0));
+        chain.genesis = chain.genesis.with_protocol_version(version).unwrap();
+        chain.finalize_slots(128, delay_ms, |leader| leader != 0);
+        let slots = chain.finalize_slots(200, 0, |_| true);
+        assert_eq!(collect_leaders(&slots).len(), expected_count);
+    }
+}
+
+#[test]
 fn at_most_f_leaders_are_passed_over_and_none_after_a_halt() {
-    for (delay_ms, expected_count) in [(0, 11), (FailedLeaders::MAX_SLOT_DELAY_MS + 1, 16)] {
+    for (delay_ms, expected_count) in [
+        (DEADLINE_MS, 11),
+        (FailedLeaders::MAX_SLOT_DELAY_MS + 1, 16),
+    ] {
         let mut chain = Chain::new(16, Parameters::new(0));
         chain.finalize_slots(64, delay_ms, |leader| leader == 0);
         let slots = chain.finalize_slots(400, 0, |_| true);

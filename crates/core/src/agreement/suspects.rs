@@ -36,6 +36,8 @@ struct Failures {
     last_slot: Slot,
     /// Failures through this slot are not counted, since the leader was a suspect shortly before.
     ignored_through: Slot,
+    /// The last slot in which a failure was put down to a crash, and not counted.
+    crash_slot: Option<Slot>,
 }
 
 #[derive(Default)]
@@ -43,6 +45,8 @@ pub(crate) struct Suspects {
     failures: BTreeMap<ValidatorIndex, Failures>,
     /// The `f` leaders with the highest scores, and among equals those that failed last.
     leaders: Vec<ValidatorIndex>,
+    /// Of the slots that are certified and not delivered.
+    failed_leaders: BTreeMap<Slot, Vec<ValidatorIndex>>,
     recent_sizes: VecDeque<BlockSize>,
     max_timestamp_ms: Option<u64>,
     /// The last slot whose views the latest halt may have timed out.
@@ -67,24 +71,35 @@ impl Suspects {
         self.recent_sizes.clear();
     }
 
-    /// Records which `leaders` of the next slot of the chain have failed.
+    pub fn set_failed_leaders(&mut self, slot: Slot, leaders: Vec<ValidatorIndex>) {
+        self.failed_leaders.insert(slot, leaders);
+    }
+
+    /// Records the next block of the chain, whose slot has `leader_count` leader views. With 0, none counts.
     pub fn record_block(
         &mut self,
         certified: &CertifiedBlock,
-        leaders: &[ValidatorIndex],
+        leader_count: usize,
         max_faults: usize,
+        is_recovering: impl Fn(ValidatorIndex) -> bool,
     ) {
         let CertifiedBlock { block, certificate } = certified;
         let header = block.get_header();
-        let failed = &leaders[..leaders.len().min(certificate.view.0 as usize)];
-        self.record_deciding_view(failed.len() < leaders.len());
-        self.record_failed_views(header.slot, header.timestamp_ms, failed);
+        let failed = (self.failed_leaders.remove(&header.slot)).filter(|_| leader_count > 0);
+        self.failed_leaders.retain(|slot, _| *slot > header.slot);
+        self.record_deciding_view((certificate.view.0 as usize) < leader_count);
+        self.record_failed_views(
+            header.slot,
+            header.timestamp_ms,
+            &failed.unwrap_or_default(),
+            &is_recovering,
+        );
         let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),
             byte_count: block.get_byte_size(),
         };
-        self.record_size(header.slot, size);
+        self.record_size(header.slot, size, is_recovering);
         self.select_suspects(header.slot, max_faults);
     }
 
@@ -95,23 +110,47 @@ impl Suspects {
         };
     }
 
-    fn record_size(&mut self, slot: Slot, size: BlockSize) {
-        if let Some(leader) = self.add_size(size) {
+    fn record_size(
+        &mut self,
+        slot: Slot,
+        size: BlockSize,
+        is_recovering: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        if let Some(leader) = self.add_size(size)
+            && !(is_recovering(leader) && self.try_record_crash(slot, leader))
+        {
             self.add_failure(slot, leader, 1);
         }
     }
 
-    fn record_failed_views(&mut self, slot: Slot, timestamp_ms: u64, leaders: &[ValidatorIndex]) {
+    fn record_failed_views(
+        &mut self,
+        slot: Slot,
+        timestamp_ms: u64,
+        leaders: &[ValidatorIndex],
+        is_recovering: impl Fn(ValidatorIndex) -> bool,
+    ) {
         let previous_ms = self.max_timestamp_ms.unwrap_or(timestamp_ms);
         self.max_timestamp_ms = Some(previous_ms.max(timestamp_ms));
         if timestamp_ms.saturating_sub(previous_ms) > FailedLeaders::MAX_SLOT_DELAY_MS {
             self.halted_through = slot + EARLY_TIMEOUT_SLOTS;
         }
         if slot > self.halted_through {
-            for leader in leaders {
-                self.add_failure(slot, *leader, FAILED_VIEW_WEIGHT);
+            for &leader in leaders {
+                if !(is_recovering(leader) && self.try_record_crash(slot, leader)) {
+                    self.add_failure(slot, leader, FAILED_VIEW_WEIGHT);
+                }
             }
         }
+    }
+
+    /// A leader that has crashed is skipped while it is down, and needs no score. A faulty one could
+    /// feign a crash before each of its views, so this returns `false` for a second crash.
+    fn try_record_crash(&mut self, slot: Slot, leader: ValidatorIndex) -> bool {
+        let crash_slot = &mut self.failures.entry(leader).or_default().crash_slot;
+        crash_slot.take_if(|crash_slot| *crash_slot + FailedLeaders::RETENTION_SLOTS <= slot);
+        // One crash can fail the leader's views in all the active slots.
+        slot < *crash_slot.get_or_insert(slot) + MAX_ACTIVE_SLOTS
     }
 
     fn add_failure(&mut self, slot: Slot, leader: ValidatorIndex, weight: u64) {
@@ -125,7 +164,7 @@ impl Suspects {
     fn select_suspects(&mut self, slot: Slot, max_faults: usize) {
         let mut ranked = Vec::new();
         for (leader, failures) in &mut self.failures {
-            if failures.last_slot + FailedLeaders::RETENTION_SLOTS > slot {
+            if failures.score > 0 && failures.last_slot + FailedLeaders::RETENTION_SLOTS > slot {
                 ranked.push((*leader, failures));
             } else {
                 failures.score = 0;
@@ -190,7 +229,7 @@ mod tests {
     /// Records that `leaders` failed in `slot`, whose block is stamped `delay_ms` late. Returns the suspects for `f` = 2.
     fn fail_views(suspects: &mut Suspects, slot: u64, delay_ms: u64, leaders: &[u16]) -> Vec<u16> {
         let leaders = Vec::from_iter(leaders.iter().copied().map(ValidatorIndex));
-        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &leaders);
+        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &leaders, |_| false);
         suspects.select_suspects(Slot(slot), 2);
         Vec::from_iter((0..7).filter(|index| suspects.contains(ValidatorIndex(*index))))
     }
@@ -228,7 +267,7 @@ mod tests {
                 batch_count,
                 byte_count: batch_count,
             };
-            suspects.record_size(Slot(slot), size);
+            suspects.record_size(Slot(slot), size, |_| false);
         }
         assert!(suspects.failures.contains_key(&ValidatorIndex(0)));
         assert_eq!(fail_views(suspects, 11, 0, &[]), [1, 2]);
@@ -243,6 +282,17 @@ mod tests {
         assert!(suspects.is_reliable());
         suspects.record_deciding_view(false);
         assert!(!suspects.is_reliable());
+    }
+
+    #[test]
+    fn only_the_second_crash_within_the_retention_makes_a_suspect() {
+        let suspects = &mut Suspects::default();
+        let leader = ValidatorIndex(0);
+        for (slot, is_suspect) in [(1, false), (2, false), (2_401, false), (2_420, true)] {
+            suspects.record_failed_views(Slot(slot), 0, &[leader], |_| true);
+            suspects.select_suspects(Slot(slot), 2);
+            assert_eq!(suspects.contains(leader), is_suspect, "slot {slot}");
+        }
     }
 
     #[test]
