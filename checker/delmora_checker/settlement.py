@@ -7,7 +7,7 @@ from .encodings import SIGNATURE_BYTES, Domain, Json, Reader, Signatures, comput
 CHANGE_TAG, EXPIRING_CHANGE_TAG, AGENT_RECORD_TAG = 0, 3, 4
 ACTION_TYPES = ("set_caps", "close_cycle", "settle")
 TOTALS_NAMES = ("sent_count", "sent_minor", "received_count", "received_minor")
-# The fields of each operation of a change, by tag: a byte count, text, or an option of a byte count.
+# The fields of each operation of a change, by tag: a byte count, text, a vector of texts, or an option of a byte count.
 OPERATION_FIELDS: list[tuple[int | str | tuple[int], ...]] = [
     (36,),
     (4,),
@@ -23,6 +23,8 @@ OPERATION_FIELDS: list[tuple[int | str | tuple[int], ...]] = [
     (32,),
     (1,),
     ((16,),),
+    (4,),
+    ("texts",),
 ]
 SET_AGENT_TAG, SET_ENFORCEMENT_TAG, SET_SCHEDULE_TAG = 11, 12, 13
 
@@ -105,16 +107,20 @@ class Change(NamedTuple):
 
 
 def decode_change(data: bytes) -> Change:
-    """`data` starts with the tag. A malformed record raises ValueError or IndexError."""
+    """`data` starts with the tag. A malformed record or an unknown operation raises ValueError."""
     reader = Reader(data)
     expires_at_ms = read_le(reader) if reader.read_integer(1) == EXPIRING_CHANGE_TAG else None
     start, number = reader.offset, read_le(reader)
     terms: Json = {}
     for _ in range(read_le(reader, 4)):
         tag, value = reader.read_integer(1), b""
+        if tag >= len(OPERATION_FIELDS):
+            raise ValueError(f"the operation tag {tag} is unknown")
         for field in OPERATION_FIELDS[tag]:
             if isinstance(field, tuple):
                 value = reader.read_bytes(field[0] * reader.read_integer(1))
+            elif field == "texts":
+                value = b"".join(reader.read_bytes(read_le(reader, 4)) for _ in range(read_le(reader, 4)))
             else:
                 value = reader.read_bytes(field if isinstance(field, int) else read_le(reader, 4))
         if tag == SET_AGENT_TAG:

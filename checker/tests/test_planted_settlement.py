@@ -6,7 +6,7 @@ import pytest
 from fake_network import FakeNetwork, assert_only_violation
 
 from delmora_checker.encodings import Json, Outcome
-from delmora_checker.settlement import TOTALS_NAMES, compute_account_hash
+from delmora_checker.settlement import TOTALS_NAMES, compute_account_hash, decode_change
 
 
 @pytest.fixture
@@ -64,3 +64,15 @@ def test_a_payment_within_the_cap_is_refused(network: FakeNetwork) -> None:
 def test_a_payment_is_in_no_cycle(network: FakeNetwork) -> None:
     network.hash_account = lambda count: compute_account_hash(build_account(count - 1))
     assert_only_violation(network.find_violations(), "statement", "totals and cycles")
+
+
+def test_a_change_is_decoded_past_other_operations_and_fails_at_an_unknown_one() -> None:
+    def encode_change(*operations: bytes) -> bytes:
+        prefix = b"\x03" + bytes(8) + (1).to_bytes(8, "little") + len(operations).to_bytes(4, "little")
+        return prefix + b"".join(operations) + bytes(4)
+
+    fault_margin, leader_regions = b"\x0e\x01\0\0\0", b"\x0f\x01\0\0\0\x02\0\0\0eu"
+    change = decode_change(encode_change(fault_margin, leader_regions, b"\x0c\x01"))
+    assert (change.number, change.terms, change.approvals) == (1, {"are_caps_enforced": True}, ())
+    with pytest.raises(ValueError, match="tag 99 is unknown"):
+        decode_change(encode_change(b"\x63"))

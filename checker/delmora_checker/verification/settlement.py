@@ -89,9 +89,12 @@ class Settlement:
                 if data[0] == AGENT_RECORD_TAG:
                     self._execute_record(block, *decode_agent_record(data[1:]), latest)
         for data in records:
-            with suppress(ValueError, IndexError):
-                if data[0] in (CHANGE_TAG, EXPIRING_CHANGE_TAG):
+            if data and data[0] in (CHANGE_TAG, EXPIRING_CHANGE_TAG):
+                try:
                     self._execute_change(block, decode_change(data), previous)
+                except ValueError as error:
+                    # The validators may have executed it, so the numbers of later changes are unknown.
+                    self.report.add_violation("incomplete", f"slot {block.slot}: undecodable change: {error}")
         if schedule:
             times_ms = (start_ms, block.summary.next_start_ms)
             if (
