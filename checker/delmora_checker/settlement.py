@@ -7,7 +7,7 @@ from .encodings import SIGNATURE_BYTES, Domain, Json, Reader, Signatures, comput
 CHANGE_TAG, EXPIRING_CHANGE_TAG, AGENT_RECORD_TAG = 0, 3, 4
 ACTION_TYPES = ("set_caps", "close_cycle", "settle")
 TOTALS_NAMES = ("sent_count", "sent_minor", "received_count", "received_minor")
-# The fields of each operation of a change, by tag: a byte count, text, a vector of texts, or an option of a byte count.
+# The fields of each operation of a change, by tag: a byte count, text, texts, or an option of a byte count.
 OPERATION_FIELDS: list[tuple[int | str | tuple[int], ...]] = [
     (36,),
     (4,),
