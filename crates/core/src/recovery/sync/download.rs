@@ -84,6 +84,8 @@ pub(super) struct Download {
     last_id: u64,
     timeout_count: u64,
     pub sources: Sources,
+    /// The responsive peers that have let a request time out, and after how long, for the other downloads.
+    pub new_timeouts: Vec<(ValidatorIndex, u64)>,
 }
 
 impl Download {
@@ -100,6 +102,7 @@ impl Download {
             last_id: seed,
             timeout_count: 0,
             sources: Sources::new(seed),
+            new_timeouts: Vec::new(),
         }
     }
 
@@ -340,8 +343,9 @@ impl Download {
                 Some(now_ms + timing::get_request_retention_ms(self.timeout_count));
             self.sources.release_peer(sent.peer, now_ms);
             let failure = if context.peers.is_responsive(sent.peer) {
-                self.sources
-                    .record_latency(sent.peer, deadline_ms - sent.sent_ms, now_ms);
+                let timeout_ms = deadline_ms - sent.sent_ms;
+                self.sources.record_latency(sent.peer, timeout_ms, now_ms);
+                self.new_timeouts.push((sent.peer, timeout_ms));
                 Failure::NotSupplied
             } else {
                 Failure::Unreachable

@@ -13,6 +13,7 @@ mod state_sync;
 
 use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
 
+use self::download::Download;
 use self::gaps::Gaps;
 pub use self::gaps::{get_max_block_restoration_bytes, get_max_key_list_bytes};
 use self::range_sync::RangeSync;
@@ -100,7 +101,22 @@ impl Synchronizer {
             .fill_gaps(context, outbox, self.is_catching_up(context));
         // Range sync continues meanwhile, so liveness does not depend on state sync.
         self.range_sync.send_requests(context, blocks, outbox);
-        self.state_sync
-            .poll_state(context, outbox, is_index_complete)
+        let state = (self.state_sync).poll_state(context, outbox, is_index_complete);
+        self.share_timeouts(context.now.monotonic_ms);
+        state
+    }
+
+    fn iter_downloads(&mut self) -> impl Iterator<Item = &mut Download> {
+        (self.gaps.iter_fills().map(|fill| &mut fill.download))
+            .chain([&mut self.state_sync.download, &mut self.range_sync.download])
+    }
+
+    /// A recovery runs several downloads in turn, and each would otherwise wait for the same peers.
+    fn share_timeouts(&mut self, now_ms: u64) {
+        let timeouts = (self.iter_downloads()).flat_map(|download| download.new_timeouts.drain(..));
+        for (peer, timeout_ms) in Vec::from_iter(timeouts) {
+            self.iter_downloads()
+                .for_each(|download| download.sources.adopt_timeout(peer, timeout_ms, now_ms));
+        }
     }
 }

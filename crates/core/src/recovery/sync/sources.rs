@@ -93,6 +93,14 @@ impl Sources {
         (source.reply_count, source.failed_ms) = (0, Some(now_ms));
     }
 
+    /// Takes over another download's timeout of `peer`, unless this one has its own experience of it.
+    pub fn adopt_timeout(&mut self, peer: ValidatorIndex, latency_ms: u64, now_ms: u64) {
+        if !self.sources.contains_key(&peer) {
+            self.record_latency(peer, latency_ms, now_ms);
+            self.record_failure(peer, Failure::NotSupplied, now_ms);
+        }
+    }
+
     /// Picks the holder of `slot` whose reply is expected first, and counts a request to it. If all
     /// holders are avoided, they take turns. Returns `None` if the request should wait.
     pub fn acquire_peer(
