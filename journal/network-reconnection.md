@@ -60,3 +60,27 @@ lower index refuses it if the two handshakes overlapped. A wrong guess closes th
 The topology test failed once in CI, and 3 times in 900 concurrent runs. A batch or sync dial that failed after the consensus lane had connected marked the peer as unreachable,
 and only a new consensus connection or the peer's own dial cleared that mark. The mark now counts only while the consensus lane is being dialed.
 After that change none of 2,400 runs failed.
+
+## Retransmitting every third of a second
+
+After a cut of 2 s, each direction of each link waited up to 1 s for its retransmission timer, since `TCP_RTO_MAX_MS` accepts nothing lower.
+
+| Option | Result |
+|---|---|
+| A second connection beside a stalled one | Not built: three round trips, a handshake for each link, a cold congestion controller and a resend of all state |
+| Catch-up over the idle sync lane | Not built: it helps only laggards, and release 0.4.0 bans a request on that lane |
+| The acknowledgement timeout just ahead of the stall's age (chosen) | Linux never sets the timer beyond that timeout, so it retransmits at that distance. The connection and its state survive |
+
+The stall's age is taken from the last check that saw no recovery, which overestimates it by up to 200 ms, so the interval is 110 to 350 ms. A slow path is left alone.
+
+Longest gap between messages minus the cut, in ms, for the worst of four validators over the TUN device. One run each; the table above has 240 and 610 for a cut of 2 s before.
+
+| Round trip, ms | Cut of 1.6 s | 2.0 s | 2.4 s |
+|---|---|---|---|
+| 2 | 34 | 103 | 122 |
+| 70 | 108 | 110 | 100 |
+| 200 | 225 | 251 | 237 |
+
+**Cost.** A network thread that is over 150 ms late during a stall lets the kernel close that connection. Eight validators ran for 25 s at round trips of 70 and 200 ms with 1% and 5% loss, and none of their 84 connections closed.
+With half of the processes stopped at any time, for 200 ms each, no validator saw more than one reset in any of those four settings, and in two of them none did. The base commit was not run; it closes only after 6 s.
+The check takes one system call for each link that has sent data, five times a second.

@@ -118,3 +118,71 @@ It now repeats only the keys that need a read.
 
 The second row is inconclusive. At a load average of 86 to 142 the chains did not carry their load, and the catch-ups took 13.4, 8.4 and 12.7 s before, and 8.3, 9.0 and 13.0 s after.
 The ledger thread also flushes the memtable in a catch-up, because the background task pauses for 0.5 s. Waking that task was not tried.
+
+## Large blocks and the link's rate
+
+### Roofline
+
+A laggard that missed `T` seconds of a chain with `r` bytes a second, and receives at `R`, needs `T r / (R - r)`. All figures in this table are calculated.
+
+| Target | Needs | Of the link | Each of 75 servers for 25 laggards | CPU for each transfer |
+|---|---|---|---|---|
+| `region-return`, 30 times real time | 93 MB/s | 79% of 118 MB/s, which allows 38 times | 31 MB/s | 4.3 us on two cores, and 2.1 on any one thread |
+| `peak-region-outage`, 35 s in 20 s | 110 MB/s | 37% of 295 MB/s, which allows 5.5 s | 37 MB/s | 14 us on four cores, and 3.6 on one thread |
+| `empty-disk` | 75 MB/s | 60% | 25 MB/s from each of three | 0.7 us an id on one thread |
+
+So the servers' budget of 32 MB/s was at or below what both targets need, even with the farthest region serving. Fetching from several peers, skipping the transfers' signatures and overlapping the fsync existed already.
+
+### Changes
+
+| Change | Before | After | Method |
+|---|---|---|---|
+| The servers' budget is the chain's capacity, and at least 64 MB/s | 3,990 ms | 2,170 ms | `simulate bench-sync --cpu-cost-factor 3 --outage-s 45`, seed 1. The run after it also had the windows in bytes, which do not bind there, and two minutes of others' commits |
+| A block for range sync is served as stored | 903 ms | 415, 416 ms | The servers' `history` threads, for about 800 MB |
+| The sync lane's memory holds 12 full blocks instead of 6 MiB | 1,412 ms | None | The laggard's `network-spill` thread. Every block above 6 MiB had gone through a file, one at a time |
+| The three together | 7.85 s | 5.24, 4.71 s | From the end of the restart to 64 slots behind. Old was run once, between the two |
+| Permanent records are loaded into the index on a second thread | 983 ms | 582 and 373 ms | The busiest threads for 99 MB, one run each. The time fell from 2.63 to 2.42 s, which is within the noise |
+
+The real runs had four validators on 16 shared cores without AVX-512, at load averages of 70 to 105, the link proxy's delays and no violation. One binary had temporary switches for the old paths.
+The middle rows are 20,000 bundled transfers of 2,000 bytes a second, and a validator in ap-northeast that was down for 15 s. It received about 160 MB/s, where the proxy's 4 MiB in flight on each of three links allow 184 (calculated).
+With 60,000 transfers of 400 bytes the cores did not carry the load itself, so those runs say nothing: 4.2 s against 5.9 s.
+
+Windows are now limited in bytes too, since a piece is at least one slot: 56 key lists of a 64 MB block would have been 0.9 GB. Range sync requests at least 12 blocks, and a timeout grows with the expected reply.
+
+| Result | Figure | Method |
+|---|---|---|
+| `region-return` | 8.2 s, 36 times real time, 1.01 copies, p99 +3%; 117 MB/s once started | `bench-sync --validators 31 --cpu-cost-factor 2 --wiped-count 2`, 300 s behind |
+| The same on processes, 60 s behind | 14.5 times before, 23.5 after, with a restart of 0.3 s | Four validators and their load on four cores, one run each. It includes the faster decoding and execution of the same period |
+| `peak-region-outage` | 7.6 s, 0.90 copies, p99 +12% | `bench-sync --validators 31 --outage-s 35 --rate 12500 --transfer-bytes 3200 --bundles --max-block-bytes 32000000 --link-mbit-s 2500 --wiped-count 0`. It has the peak's bytes, and an eighth of its transfers |
+| `empty-disk` | 93 MB/s, or 74% of 1 Gbit/s, once started; 46 MB/s over all 99 MB | Four processes, one run. The first records were stored 0.7 s after the state, and the rate took 0.5 s more to build up |
+
+The model sends a block in one piece on the core that also votes, where the network thread yields after 128 KiB. That is the likely cause of the 12%; it was not isolated.
+The ledger thread now reports the gaps with the installed state, which removes up to 0.25 s of that start (calculated).
+
+`bench-sync` had gone from 3,060 to 3,930 ms with protocol version 4. The budget was its limit, as the first row shows, but which commit moved the figure was not bisected.
+With a CPU factor of 3 the model's execution alone takes about 2 s, so that case misses the new target of 1,500 ms.
+
+### Not built: blocks in parts
+
+Parts of 1 MB, each checked against the manifest, would let one block come from several peers, and bound every message. But the archive stores no batch digests and checksums a record as a whole, so each server would read, and the first hash, the whole block.
+Peers of release 0.4.0 need whole blocks anyway. Twelve blocks from twelve peers fill the link as well. What remains is the delay of one block: 10 MB take about four round trips.
+
+### Laggards after a cut of 2 s
+
+The link proxy acknowledges packets itself, so the runs below sent the peers' packets through a TUN device, with the reference delays: ten validators, 3,000 transfers a second, one of them cut off, no violation.
+
+| Cut | The base commit | [Frequent retransmissions](network-reconnection.md#retransmitting-every-third-of-a-second) | And no stale allowance |
+|---|---|---|---|
+| 1.7 s | 866 ms | 505, 1,287 ms | 291 ms |
+| 2.0 s | 1,742 ms | | 362 ms |
+| 2.4 s | 1,315 ms | | 402 ms |
+
+**The first guess, that TCP's timer was the only cause, was wrong.** With it removed, a packet trace showed every link back after 0.3 s, and the laggard still waiting. The statuses that had queued raised its allowance (D6) to 1 s for one round trip.
+A fetch that began then kept that wait, although the peers had finalized its slot. First requests now follow a lower allowance and the peers' finalized slot.
+`simulate bench laggards` never showed this, because it closes the links. With `--freeze --validators 10 --rate 3000`, three seeds went from 1,078, 1,080 and 1,017 ms to 132, 149 and 223.
+
+An earlier version of the script could miss the start or the end of the cut, and its runs are left out. In one of them, on the base commit, the laggard never returned and the check reported one violation. Its report was not kept; a cut that the script never ended is the likely cause.
+
+### Downloads share their timeouts
+
+Each download ranked the peers by itself, so state sync, the ids and range sync each waited for the same silent neighbours. `f_peers_that_stall_or_lie_do_not_prevent_recovery` then took 6,120 ms against its limit of 6,000, once other changes had moved its schedule.

@@ -249,3 +249,16 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB403](kb403-s3-proxy-variables.md) | The S3 store followed `http_proxy` | Fixed | A proxy needs an option |
 | [KB404](kb404-verify-counts-another-validator.md) | `verify --config` counted another validator's answer | Fixed | A partial list of endpoints gives exit status 3 |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counted as a voter | Fixed | None |
+
+## Limits that were confirmed
+
+Each was examined again, from its record and not by a new experiment. None halts the chain, loses data or gives a wrong answer.
+
+| Id | Limit | Why it stays |
+|---|---|---|
+| KB83 | Statements get 503 until their index is rebuilt | A statement is a hash chain from the member's first entry, so a file needs the one before it. Peers could supply files, but a client already has other validators, and the rebuild yields to votes on purpose |
+| KB84 | Exports slow a lookup, and an absence in cold history is `indeterminate` while that store hangs | The permits bound memory, and the lookup no longer fails. Any other answer than `indeterminate` would be a guess about data that cannot be read |
+| KB100 | In a halt at a handover, the last slots have no proof without a quorum of the ended set | `f + 1` of its keys may be retired and stolen, and the new set has signed nothing. No smaller set of signers is safe |
+| KB288, KB330 | An unreadable segment counts as stored until it is read | Only a read shows it. The scrub's rate bounds the delay, and a retirement requires a complete read |
+| KB305 | Its search of earlier windows was incomplete for the first dates of a chain | That search no longer exists. The entries of release 0.1 are permanent, so `refuse_unnamed_payments` makes one lookup, and sends nothing if it is `indeterminate`. Its `unknown` is unproved, like that of any lookup |
+| KB390 | `verify` needs a validator to tell two chains of one genesis apart | Both have valid signatures, so no file can say which one the operators kept |
