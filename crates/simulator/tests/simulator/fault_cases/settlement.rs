@@ -1,7 +1,9 @@
 //! Caps and cycles through a halt and lost disks, from which validators return by state sync.
 
 use delmora_core::Event;
-use delmora_simulator::{Crash, DiskLoss, Fault, Invariant, Misbehavior, Simulation, Verdict};
+use delmora_simulator::{
+    Crash, DiskLoss, Fault, Invariant, LinkEffect, Misbehavior, Simulation, Verdict,
+};
 use delmora_storage::IndexOptions;
 use delmora_types::mutation::{ENABLED_MUTATION, WindowMutation};
 use delmora_types::{Outcome, Slot, ValidatorIndex};
@@ -28,7 +30,17 @@ fn run_faults() -> Verdict<Simulation> {
         simulation.run_with_fault(power_loss, 3 * WINDOW_MS)?;
         simulation.run_for(4 * WINDOW_MS)?;
         simulation.lose_disk(ValidatorIndex(0), loss)?;
+        // Range sync runs beside state sync. Over a link of 1 ms it can replay this short chain first.
+        let delay = simulation.start_fault(Fault::Link {
+            from: simulation.get_all(),
+            to: ValidatorIndex(0).into(),
+            effect: LinkEffect::Delay {
+                percent: 100,
+                delay_ms: 100..=100,
+            },
+        })?;
         simulation.wait_for_signing(ValidatorIndex(0).into(), 20_000)?;
+        simulation.end_fault(delay)?;
     }
     simulation.require_full_recovery()?;
     Ok(simulation)
