@@ -38,6 +38,7 @@ mod configuration;
 mod connection;
 mod devnet;
 mod error;
+mod expiry_prover;
 pub mod failover;
 mod follower;
 mod frame_stream;

@@ -1,5 +1,7 @@
 //! The task that runs the [`Failover`] state machine over HTTP.
 
+mod expiries;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use self::expiries::Expiries;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::failover::transfer_map::TransferMap;
@@ -144,6 +147,7 @@ struct Submitter {
     /// The debtor of the last request, whose window the probes ask for.
     member: Option<MemberId>,
     entries: TransferMap<Entry>,
+    expiries: Expiries,
     /// For each unresolved transfer that a validator has declined.
     declines: HashMap<TransferId, Declines>,
     requests: HashMap<RequestId, (EndpointIndex, Request, AbortHandle)>,
@@ -172,6 +176,7 @@ impl Submitter {
             submit_timeout: config.submit_timeout,
             member: None,
             entries: TransferMap::default(),
+            expiries: Expiries::default(),
             declines: HashMap::new(),
             requests: HashMap::new(),
             tasks: JoinSet::new(),
@@ -184,6 +189,7 @@ impl Submitter {
             let timeout = self
                 .failover
                 .get_wake_time()
+                .min(self.get_scan_time())
                 .saturating_sub(self.origin.elapsed());
             tokio::select! {
                 // Until the send time, arrivals accumulate in the channel without waking this task.
@@ -193,6 +199,7 @@ impl Submitter {
                 },
                 () = self.shared.became_full.notified() => {}
                 Some(joined) = self.tasks.join_next() => self.handle_result(joined.ok()),
+                coverage = self.expiries.receive_coverage() => self.handle_coverage(coverage),
                 () = sleep(timeout) => {}
             }
             // Responses come before timers, so that a pause of this process does not count as a timeout.
@@ -207,6 +214,7 @@ impl Submitter {
                     .into_iter()
                     .for_each(|entry| self.add_entry(entry));
             }
+            self.scan_expiries();
             for action in self.failover.poll_actions(self.origin.elapsed()) {
                 self.perform_action(action);
             }

@@ -47,6 +47,7 @@ impl QueuedAssertion {
     fn is_checkable(&self, context: &Context) -> bool {
         match self.assertion {
             Assertion::Outcomes { slot, .. } => slot <= context.chain.get_finalized(),
+            Assertion::Coverage(claim) => claim.last_slot <= context.chain.get_finalized(),
             Assertion::Absences(_) => {
                 let next_start_ms = context.chain.state.get_next_start_ms();
                 // One that is further ahead is refused at once, so that it delays no later one.
@@ -238,7 +239,7 @@ impl CheckQueue {
             Assertion::Absences(claims) => (claims.iter())
                 .filter_map(|claim| context.chain.state.find_end_ms(claim))
                 .max(),
-            Assertion::Outcomes { .. } => None,
+            Assertion::Outcomes { .. } | Assertion::Coverage(_) => None,
         };
         queue.push_back(QueuedAssertion {
             assertion,

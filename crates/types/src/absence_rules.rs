@@ -3,7 +3,7 @@
 //! The API and the validators that attest its claims both follow these rules.
 
 use crate::mutation::WindowMutation;
-use crate::{AbsenceClaim, HistoryQuery, IdKind, IdentityState, IndexEntry, TransferKey};
+use crate::{AbsenceClaim, HistoryQuery, IdKind, IdentityState, IndexEntry, MemberId, TransferKey};
 
 /// What must not have a claim's key, besides the index, for the claim to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +74,14 @@ impl<'a> AbsenceRules<'a> {
     /// Returns whether the member of `key` has imported its earlier ids.
     pub fn is_migrated(&self, key: &TransferKey) -> bool {
         self.identity.get_member(key.debtor_member).is_migrated
+    }
+
+    /// Returns the lowest `first_id_ms` of a [`crate::CoverageClaim`] about `member`, if any holds.
+    pub fn find_first_covered_ms(&self, member: MemberId) -> Option<u64> {
+        let identity = self.identity.get_member(member);
+        // An earlier version may have paid an id whose range began before the switch, and no import has those.
+        let legacy_ms = (self.switch_ms).map_or(0, |time_ms| time_ms + self.window_ms / 8);
+        (identity.is_migrated).then(|| identity.uncovered_until_ms.max(legacy_ms) + 1)
     }
 
     /// Returns the query about the whole range of a dated id, once no block can be stamped in it.

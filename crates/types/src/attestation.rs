@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::{self, MerkleTree, TreeKind};
 use crate::{
-    Configuration, Error, Hash, Parameters, Result, Sibling, SignatureSet, Slot, TransferKey,
-    TransferRef, Verifier, build_signed_message, codec,
+    Configuration, CoverageClaim, Error, Hash, Parameters, Result, Sibling, SignatureSet, Slot,
+    TransferKey, TransferRef, Verifier, build_signed_message, codec,
 };
 
 /// States that every body with this key and expiry is past its deadline on the chain, and that the
@@ -91,6 +91,8 @@ pub enum Assertion {
         /// See [`crate::FinalizedBlock::compute_outcomes_root`].
         outcomes_root: Hash,
     },
+    /// This claim holds. Protocol version 4 only.
+    Coverage(CoverageClaim),
 }
 
 impl Assertion {
@@ -98,7 +100,7 @@ impl Assertion {
     /// a bank that believes a false one pays again.
     pub fn get_threshold(&self, configuration: &Configuration) -> usize {
         match self {
-            Self::Absences(_) => configuration.get_quorum(),
+            Self::Absences(_) | Self::Coverage(_) => configuration.get_quorum(),
             Self::Outcomes { .. } => configuration.get_max_faults() + 1,
         }
     }
@@ -116,6 +118,7 @@ impl Assertion {
                 "delmora/v2/outcomes",
                 &[&slot.0.to_be_bytes(), &outcomes_root.0],
             ),
+            Self::Coverage(claim) => claim.compute_digest(),
         }
     }
 }
@@ -183,19 +186,19 @@ impl AbsenceCertificate {
     ) -> Result<()> {
         let digest = self.compute_digest(claim);
         verify_attestations(&digest, &self.signatures, configuration, verifier)?;
-        self.check_quorum(configuration)
+        check_quorum(&self.signatures, configuration)
     }
+}
 
-    /// Requires a quorum of `configuration` among the signers. The signatures are not verified.
-    pub fn check_quorum(&self, configuration: &Configuration) -> Result<()> {
-        let signers = self.signatures.iter().map(|(signer, _)| signer);
-        let signer_count = (signers.filter(|signer| configuration.has_validator(*signer))).count();
-        let quorum = configuration.get_quorum();
-        (signer_count >= quorum)
-            .then_some(())
-            .ok_or(Error::NoQuorum {
-                signer_count,
-                quorum,
-            })
-    }
+/// Requires a quorum of `configuration` among the signers. The signatures are not verified.
+pub(crate) fn check_quorum(signatures: &SignatureSet, configuration: &Configuration) -> Result<()> {
+    let signers = signatures.iter().map(|(signer, _)| signer);
+    let signer_count = (signers.filter(|signer| configuration.has_validator(*signer))).count();
+    let quorum = configuration.get_quorum();
+    (signer_count >= quorum)
+        .then_some(())
+        .ok_or(Error::NoQuorum {
+            signer_count,
+            quorum,
+        })
 }

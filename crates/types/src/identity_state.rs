@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::governance::Operation;
 use crate::{
-    Block, ChainLink, Hash, IdKind, IndexEntry, IndexUpdate, Marker, MemberId, Outcome, Parameters,
-    Slot, StatementTree, TransferRef, codec,
+    Block, ChainLink, CoverageClaim, Hash, IdKind, IndexEntry, IndexUpdate, Marker, MemberId,
+    Outcome, Parameters, Slot, StatementTree, TransferKey, TransferRef, codec,
 };
 
 /// Precedes the state in a snapshot. It differs from the salt's marker and from any list's length.
@@ -47,6 +47,9 @@ pub struct MemberIdentity {
     pub import_count: u64,
     /// Whether every id that it paid before version 4 is permanent.
     pub is_migrated: bool,
+    /// The highest time in a dated id whose use its statement does not show near that time: a marker, a
+    /// refusal, an import, or a payment over [`CoverageClaim::MAX_LEAD_MS`] before it. 0 without one.
+    pub uncovered_until_ms: u64,
     own_limits: Option<IdLimits>,
 }
 
@@ -55,6 +58,7 @@ impl MemberIdentity {
         count: 0,
         import_count: 0,
         is_migrated: true,
+        uncovered_until_ms: 0,
         own_limits: None,
     };
 }
@@ -200,6 +204,27 @@ impl IdentityState {
         if extension.entry.retain_until_ms == IndexEntry::PERMANENT {
             self.get_member_mut(extension.key.debtor_member)
                 .import_count += 1;
+            self.record_uncovered_use(extension.key, 0);
+        }
+    }
+
+    /// Records the use of `key`, if it is a dated id whose time is above `covered_ms`.
+    #[inline]
+    fn record_uncovered_use(&mut self, key: TransferKey, covered_ms: u64) {
+        if let Some(time_ms) = key.get_time_ms().filter(|time_ms| *time_ms > covered_ms) {
+            let member = self.get_member_mut(key.debtor_member);
+            member.uncovered_until_ms = member.uncovered_until_ms.max(time_ms);
+        }
+    }
+
+    /// Records what a [`CoverageClaim`] must exclude, after `transfer` had `outcome` at `timestamp_ms`.
+    #[inline]
+    fn record_coverage(&mut self, transfer: TransferRef<'_>, outcome: Outcome, timestamp_ms: u64) {
+        if outcome == Outcome::Applied {
+            let covered_ms = timestamp_ms.saturating_add(CoverageClaim::MAX_LEAD_MS);
+            self.record_uncovered_use(transfer.get_key(), covered_ms);
+        } else if outcome.uses_id() {
+            self.record_uncovered_use(transfer.get_key(), 0);
         }
     }
 
@@ -213,6 +238,7 @@ impl IdentityState {
     ) -> Option<PermanentRecord> {
         for (transfer, outcome) in block.iter_transfers().zip(outcomes) {
             self.record_outcome(transfer, *outcome);
+            self.record_coverage(transfer, *outcome, block.get_header().timestamp_ms);
         }
         extensions
             .iter()

@@ -18,6 +18,7 @@ mod codec;
 pub mod coin;
 mod configuration;
 pub mod console;
+mod coverage;
 pub mod currency;
 pub mod dealer;
 mod deduplication;
@@ -71,6 +72,7 @@ pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
 pub use configuration::{
     Configuration, ConfigurationContents, MemberInfo, ValidatorInfo, validate_participants,
 };
+pub use coverage::{CoverageCertificate, CoverageClaim};
 pub use deduplication::{
     Fingerprints, HistoryAnswer, HistoryQuery, IdRules, IndexEntry, IndexUpdate, TransferIndex,
 };

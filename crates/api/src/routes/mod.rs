@@ -2,6 +2,7 @@
 
 mod blocks;
 mod configuration;
+mod coverage;
 mod extract;
 mod flow_headers;
 mod guard;
@@ -42,6 +43,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (MemberOrAuditor, routes!(lookup::look_up_transfers)),
         (AnyRole, routes!(lookup::get_slot_proof)),
         (MemberOrAuditor, routes!(statement::stream_statement)),
+        (MemberOrAuditor, routes!(coverage::get_coverage)),
         (Auditor, routes!(blocks::get_block)),
         (Auditor, routes!(blocks::stream_blocks)),
         (AuditorOrOperator, routes!(blocks::stream_summaries)),

@@ -30,6 +30,10 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/transfers/{member}/{id}", "mMa*"),
     ("POST /v1/lookups", "mMa*"),
     ("GET /v1/members/{member}/statement?to=1", "mMa*"),
+    (
+        "GET /v1/members/{member}/coverage?first_id_ms=1&after=0&to=1",
+        "mMa*",
+    ),
     ("GET /v1/blocks/{slot}", "a*"),
     ("GET /v1/blocks?to=1", "a*"),
     ("GET /v1/block-summaries?to=1", "ao*"),

@@ -95,6 +95,11 @@ pub(super) struct Backlog {
     pub window: Window,
 }
 
+fn round_up(time: Time, interval: Duration) -> Time {
+    let excess_ns = time.as_nanos() % interval.as_nanos();
+    time.saturating_add(interval - Duration::from_nanos(excess_ns as u64))
+}
+
 impl Backlog {
     pub fn new(timing: Timing) -> Self {
         Self {
@@ -123,8 +128,8 @@ impl Backlog {
             Entry {
                 byte_size,
                 submitted_at,
-                // Transfers that expire in the same second share their requests.
-                deadline: Time::from_secs(deadline.as_secs().saturating_add(1)),
+                // Transfers that expire in the same slot share their requests.
+                deadline: round_up(deadline, self.timing.slot_interval),
                 waiting_since: None,
                 ends_request: false,
                 resubmission_count: 0,
@@ -137,7 +142,7 @@ impl Backlog {
     }
 
     /// Removes a transfer that has ended, and returns its size if it was still unresolved.
-    fn remove_transfer(&mut self, id: TransferId) -> Option<usize> {
+    pub fn remove_transfer(&mut self, id: TransferId) -> Option<usize> {
         let entry = self.entries.remove_value(id)?;
         self.queue.remove_transfer(id, entry.deadline);
         Some(entry.byte_size)
@@ -193,6 +198,18 @@ impl Backlog {
             self.remove_transfer(id);
             outbox.actions.push(Action::Abandon(id, reason));
         }
+    }
+
+    pub fn iter_expiring(
+        &self,
+        submitted_by: Time,
+        deadline: Time,
+    ) -> impl Iterator<Item = (TransferId, Time)> {
+        (self.entries.iter())
+            .filter(move |(_, entry)| {
+                entry.submitted_at <= submitted_by && entry.deadline <= deadline
+            })
+            .map(|(id, entry)| (id, entry.submitted_at))
     }
 
     pub fn is_empty(&self) -> bool {

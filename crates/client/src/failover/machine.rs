@@ -73,7 +73,7 @@ impl Failover {
         self.max_faults = max_faults;
     }
 
-    /// Queues a transfer. It ends exactly once: in [`Self::handle_response`] or by [`Action::Abandon`].
+    /// Queues a transfer. It ends exactly once: in [`Self::handle_response`], by [`Action::Abandon`], or in [`Self::remove_transfer`].
     pub fn add_transfer(&mut self, submitted_at: Time, byte_size: usize) -> TransferId {
         self.add_expiring_transfer(submitted_at, Time::MAX, byte_size)
     }
@@ -87,6 +87,26 @@ impl Failover {
         byte_size: usize,
     ) -> TransferId {
         self.backlog.add_transfer(submitted_at, deadline, byte_size)
+    }
+
+    /// Iterates over the transfers that were submitted by `submitted_by` and expire by `deadline`, each
+    /// with the time of its submission.
+    pub fn iter_expiring(
+        &self,
+        submitted_by: Time,
+        deadline: Time,
+    ) -> impl Iterator<Item = (TransferId, Time)> {
+        self.backlog.iter_expiring(submitted_by, deadline)
+    }
+
+    /// Sends a transfer whose deadline has passed only `delay` after it.
+    pub fn set_expiry_delay(&mut self, delay: Duration) {
+        self.backlog.queue.expiry_delay = delay;
+    }
+
+    /// Ends a transfer whose outcome the caller has proved. Returns `false` if it has ended, or was declined.
+    pub fn remove_transfer(&mut self, id: TransferId) -> bool {
+        self.backlog.remove_transfer(id).is_some()
     }
 
     /// Returns the bytes that wait for a request. While they are between 1 and

@@ -38,6 +38,8 @@ impl QueuedTransfer {
 #[derive(Default)]
 pub(super) struct SendQueue {
     now: Time,
+    /// How long after its deadline a transfer enters the expired lane. Until then it is in none.
+    pub expiry_delay: Time,
     /// A transfer that becomes late stays until it is the first.
     timely: BTreeMap<TransferId, QueuedTransfer>,
     pub timely_bytes: usize,
@@ -77,9 +79,8 @@ impl SendQueue {
                 (self.timely.first_key_value()).map(|(id, first)| (first.deadline, *id))
             }
             Lane::Late => (self.late.last().copied()).filter(|(deadline, _)| *deadline > self.now),
-            Lane::Expired => {
-                (self.late.first().copied()).filter(|(deadline, _)| *deadline <= self.now)
-            }
+            Lane::Expired => (self.late.first().copied())
+                .filter(|(deadline, _)| deadline.saturating_add(self.expiry_delay) <= self.now),
         }
     }
 

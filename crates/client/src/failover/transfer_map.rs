@@ -77,10 +77,15 @@ impl<T> TransferMap<T> {
         Some(value)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (TransferId, &T)> {
+        let chunks = (self.first_chunk_index..).zip(&self.chunks);
+        (chunks.filter_map(|(index, chunk)| Some((index, chunk.as_ref()?))))
+            .flat_map(|(index, chunk)| (index * CHUNK_LENGTH as u64..).zip(&chunk.values))
+            .filter_map(|(id, value)| Some((TransferId(id), value.as_ref()?)))
+    }
+
     pub fn get_first(&self) -> Option<(TransferId, &T)> {
-        let ids = (self.first_chunk_index * CHUNK_LENGTH as u64..).map(TransferId);
-        let mut values = ids.zip(&self.chunks.front()?.as_ref()?.values);
-        values.find_map(|(id, value)| Some((id, value.as_ref()?)))
+        self.iter().next()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -63,6 +63,9 @@ impl Validator {
             path if behavior == Behavior::ForbiddenBlocks && path.starts_with("/v1/blocks") => {
                 Err(StatusCode::FORBIDDEN)
             }
+            "/v1/transfers" if matches!(behavior, Behavior::UnprovedCoverage { .. }) => {
+                Err(StatusCode::TOO_MANY_REQUESTS)
+            }
             "/v1/transfers" if behavior == Behavior::ForbiddenSubmissions => {
                 Err(StatusCode::FORBIDDEN)
             }
@@ -120,6 +123,23 @@ impl Validator {
                 return Ok(Response::new(
                     self.stream_blocks(Slot(get_parameter("from").unwrap_or(1))),
                 ));
+            }
+            "/v1/slots" => {
+                let timestamp_ms = get_parameter("timestamp_ms").unwrap_or(0);
+                let mut headers = (1..)
+                    .map_while(|slot| Some(*self.chain.get_block(Slot(slot))?.block.get_header()));
+                let header = headers.find(|header| header.timestamp_ms >= timestamp_ms);
+                let body = header.map(|header| serde_json::json!({"slot": header.slot, "timestamp_ms": header.timestamp_ms}));
+                body.map(|body| body.to_string().into())
+                    .ok_or(StatusCode::NOT_FOUND)
+            }
+            "/v1/members/0/coverage" => {
+                let values =
+                    ["first_id_ms", "after", "to"].map(|name| get_parameter(name).unwrap_or(0));
+                let certificate = self.attest_coverage(values, behavior);
+                let body = certificate.map(|certificate| serde_json::json!(certificate));
+                body.map(|body| body.to_string().into())
+                    .ok_or(StatusCode::NOT_FOUND)
             }
             path if let Some(member) = path.strip_prefix("/v1/members/") => {
                 let member = member.trim_end_matches("/statement").parse();

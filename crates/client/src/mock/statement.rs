@@ -6,7 +6,10 @@ use bytes::Bytes;
 use delmora_types::api::{
     HeadProof, StatementFrame, StatementRange, StatementSlot, StatementStart, encode_frame,
 };
-use delmora_types::{BodyLocation, Signature, Slot, StatementHead};
+use delmora_types::{
+    Assertion, BodyLocation, CoverageCertificate, CoverageClaim, MemberId, Signature, Slot,
+    SlotSummary, StatementHead, build_attestation_message,
+};
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
@@ -26,6 +29,44 @@ impl Validator {
         };
         let slots = range.from.0..=range.to.map_or(u64::MAX, |to| to.0);
         StreamBody::new(stream::iter(slots).then(encode_slot)).boxed_unsync()
+    }
+
+    /// Answers a request for the coverage of member 0.
+    pub fn attest_coverage(
+        &self,
+        [first_id_ms, after, to]: [u64; 3],
+        behavior: Behavior,
+    ) -> Option<CoverageCertificate> {
+        let (state, keys) = (
+            self.chain.state.lock().ledger.state.clone(),
+            &self.chain.keys,
+        );
+        let covered_ms = state
+            .get_absence_rules()?
+            .find_first_covered_ms(MemberId(0))?;
+        let read_summary =
+            |slot| (self.chain.get_block(slot).as_ref().map(SlotSummary::from)).ok_or(());
+        let mut claim = CoverageClaim {
+            member: MemberId(0),
+            first_id_ms: first_id_ms.max(covered_ms),
+            after_slot: Slot(after),
+            last_slot: Slot(to),
+            chain_hash: read_summary(Slot(to)).ok()?.link.chain_hash,
+        };
+        if claim.check_chain(&keys.genesis, &state, read_summary) != Ok(true) {
+            return None;
+        }
+        let signer_count = match behavior {
+            Behavior::UnprovedCoverage { is_minority: true } => keys.genesis.get_max_faults() + 1,
+            _ => keys.genesis.get_quorum(),
+        };
+        let digest = Assertion::Coverage(claim).compute_digest();
+        let message = build_attestation_message(&keys.genesis.get_network_id(), &digest);
+        if behavior == (Behavior::UnprovedCoverage { is_minority: false }) {
+            claim.first_id_ms -= 1;
+        }
+        let signatures = keys.sign_message(&message, signer_count);
+        Some(CoverageCertificate { claim, signatures })
     }
 
     async fn build_statement_frames(

@@ -60,6 +60,11 @@ pub enum Behavior {
     ShortAbsences,
     /// Proves expiries with the signatures of f + 1 validators, as release 0.4.0 does.
     MinorityAbsences,
+    /// Answers `overloaded`, and proves coverage with `f + 1` signatures, or with those of another claim.
+    UnprovedCoverage {
+        /// Selects the former.
+        is_minority: bool,
+    },
     /// Marks every transfer in the block stream with another outcome.
     FalseOutcomes,
     /// Omits every third block from the stream, and its transfers from statements.

@@ -2,6 +2,7 @@
 
 mod bundles;
 mod configurations;
+mod expiries;
 mod failover;
 mod hung_validators;
 mod migration;

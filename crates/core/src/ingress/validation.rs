@@ -218,7 +218,7 @@ impl<'a, 'b> Validator<'a, 'b> {
                 let message = build_attestation_message(&self.network_id, digest);
                 self.require_signature(message, sender, signature)
             }
-            Message::AttestationRequest(Assertion::Outcomes { .. })
+            Message::AttestationRequest(Assertion::Outcomes { .. } | Assertion::Coverage(_))
             | Message::StateRequest { .. }
             | Message::Archived(_)
             | Message::ProofRequest { .. }

@@ -92,13 +92,16 @@ impl Chain {
         self.ledger.state.get_link().slot
     }
 
-    pub fn append_change(&mut self, operation: Operation) {
+    pub fn build_change(&self, operation: Operation) -> Batch {
         let (state, network_id) = (&self.ledger.state, self.network.genesis.get_network_id());
         let number = state.get_governance().get_change_count() + 1;
         let change = Change::new(state.get_configuration(), number, vec![operation], u64::MAX);
         let approvals = (self.network).sign_message(&change.build_approval_message(&network_id), 1);
-        let record = GovernanceRecord::Change { change, approvals };
-        self.append_batches(vec![record.to_batch()], 0);
+        GovernanceRecord::Change { change, approvals }.to_batch()
+    }
+
+    pub fn append_change(&mut self, operation: Operation) {
+        self.append_batches(vec![self.build_change(operation)], 0);
     }
 
     pub fn schedule_version_4(&mut self) {

@@ -2,5 +2,6 @@
 
 mod caps;
 mod chain;
+mod coverage;
 mod model;
 mod rules;

@@ -1,7 +1,7 @@
 //! Checks of the assertions that peers ask this validator to attest (R9).
 
 use delmora_types::mutation::WindowMutation;
-use delmora_types::{AbsenceClaim, AbsenceRules, Assertion, IndexEntry};
+use delmora_types::{AbsenceClaim, AbsenceRules, Assertion, IndexEntry, Slot};
 
 use super::LedgerReader;
 use crate::{HistoryAnswer, Result};
@@ -11,6 +11,11 @@ impl LedgerReader {
     pub fn check_assertion(&self, assertion: &Assertion) -> Result<bool> {
         match assertion {
             Assertion::Absences(claims) => self.check_absences(claims),
+            Assertion::Coverage(claim) => {
+                claim.check_chain(&self.0.genesis, &self.get_state(), |slot| {
+                    self.read_summary(slot)
+                })
+            }
             Assertion::Outcomes { slot, .. } if *slot > self.get_last_slot() => Ok(false),
             // A client takes attested outcomes for those of version 1, whose entries are permanent.
             Assertion::Outcomes {
@@ -26,6 +31,10 @@ impl LedgerReader {
         let claims = match assertion {
             Assertion::Absences(claims) => claims,
             Assertion::Outcomes { slot, .. } => return !self.is_slot_local(*slot),
+            Assertion::Coverage(claim) => {
+                let window = self.get_state().get_configuration().get_parameters().window;
+                return !self.is_slot_local(claim.after_slot.saturating_sub(window).max(Slot(1)));
+            }
         };
         let state = self.get_state();
         let queries = claims

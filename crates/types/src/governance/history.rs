@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use super::ConfigurationProof;
 use crate::api::EvidenceVerifier;
-use crate::attestation::verify_attestations;
+use crate::attestation::{check_quorum, verify_attestations};
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, ExecutionProof,
-    FinalizedBlock, Genesis, GenesisVerifier, Hash, Parameters, Result, SignatureSet, Slot,
-    SlotProof, Verifier,
+    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, CoverageCertificate, Error,
+    ExecutionProof, FinalizedBlock, Genesis, GenesisVerifier, Hash, Parameters, Result,
+    SignatureSet, Slot, SlotProof, Verifier,
 };
 
 /// A configuration whose hash is known from another source than the chain (G7).
@@ -178,6 +178,23 @@ impl ConfigurationHistory {
             .ok_or(Error::EndedSet { number })
     }
 
+    /// Requires that a quorum attests the claim of `certificate`, as for an absence (G7).
+    pub fn verify_coverage(&self, certificate: &CoverageCertificate) -> Result<()> {
+        self.verify_quorum_attestations(
+            &certificate.claim.compute_digest(),
+            &certificate.signatures,
+        )
+    }
+
+    fn verify_quorum_attestations(&self, digest: &Hash, signatures: &SignatureSet) -> Result<()> {
+        let (configuration, verifier) = self.find_attesters(signatures);
+        verify_attestations(digest, signatures, configuration, verifier)?;
+        self.check_signers(Some(signatures))?;
+        let has_quorum = |set| check_quorum(signatures, set).is_ok();
+        let set = self.iter_trusted_sets().find(|set| has_quorum(set));
+        check_quorum(signatures, set.unwrap_or(self.get_latest()))
+    }
+
     /// Iterates over the pinned configuration and the later ones, or else over the latest.
     fn iter_trusted_sets(&self) -> impl Iterator<Item = &Configuration> {
         let number = (self.pinned_number).unwrap_or(self.get_latest().get_number());
@@ -238,12 +255,6 @@ impl EvidenceVerifier for ConfigurationHistory {
     }
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
-        let (configuration, verifier) = self.find_attesters(&certificate.signatures);
-        let digest = certificate.compute_digest(claim);
-        verify_attestations(&digest, &certificate.signatures, configuration, verifier)?;
-        self.check_signers(Some(&certificate.signatures))?;
-        let has_quorum = |set| certificate.check_quorum(set).is_ok();
-        let set = self.iter_trusted_sets().find(|set| has_quorum(set));
-        certificate.check_quorum(set.unwrap_or(self.get_latest()))
+        self.verify_quorum_attestations(&certificate.compute_digest(claim), &certificate.signatures)
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 
 use super::{SIGNATURE_BYTES, Transfer, split_body};
-use crate::{Result, TransferBody, TransferRef, codec};
+use crate::{Result, TransferBody, TransferKey, TransferRef, codec};
 
 /// The wire bytes of a well-formed [`TransferBody`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +26,15 @@ impl EncodedBody {
     /// Returns the wire bytes.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    /// Returns `(debtor_member, id)`.
+    pub fn get_key(&self) -> TransferKey {
+        let fields = TransferRef {
+            bytes: &self.0,
+            membership: None,
+        };
+        fields.get_key()
     }
 
     /// Copies the fields.
