@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use delmora_mempool::Run;
 use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer,
-    TransferKey,
+    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -96,6 +96,11 @@ pub trait ChainReader: Send + Sync + 'static {
     /// The statement heads after each multiple of this slot count are stored.
     fn get_statement_period(&self) -> u64;
 
+    /// Reads the state after a published `slot` that is a multiple of [`Self::get_statement_period`].
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        (self.get_recent_state(slot)).ok_or_else(|| "this reader stores no states".into())
+    }
+
     /// Reads the stored head of `member` after a published `slot`, and its
     /// path. Returns `None` if the member joined later.
     fn read_statement_head(
@@ -151,15 +156,15 @@ pub trait HealthReporter: Send + Sync + 'static {
 
 /// The path of transfers and records into blocks. No method blocks.
 pub trait Submitter: Send + Sync + 'static {
-    /// Takes transfers that are valid under `configuration`, and keeps each until it appears in a
-    /// finalized block, expires or loses its key. It then calls [`crate::Api::release_quota`].
+    /// Takes runs that are valid under `configuration`, and keeps each transfer until it appears in a
+    /// finalized block, expires or loses its key. Dropping a run releases its quota.
     /// Signals `persisted` once they are on disk, and drops it if the write fails.
     ///
     /// A block whose [`crate::Api::publish_block`] has begun must not count as such an appearance.
     /// This call never refuses: the admission quotas bound the bytes outstanding.
     fn submit_transfers(
         &self,
-        transfers: Vec<Transfer>,
+        runs: Vec<Run>,
         configuration: &Configuration,
         persisted: oneshot::Sender<()>,
     );

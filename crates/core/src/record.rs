@@ -1,7 +1,8 @@
 //! WAL records. The borsh encoding of [`Record`] is a stored format: append variants, never reorder.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{Batch, CommitCertificate, Manifest, Slot, Transfer, ValidatorIndex};
+use delmora_mempool::Run;
+use delmora_types::{Batch, CommitCertificate, Manifest, Slot, ValidatorIndex};
 
 use crate::message::{
     Certificate, Decision, Position, Proposal, Timeout, TimeoutCertificate, Vote, Watermark,
@@ -20,10 +21,10 @@ pub enum Record {
     /// Transfers that this validator accepted as their origin.
     Submitted(
         #[borsh(
-            serialize_with = "Transfer::write_list",
-            deserialize_with = "Transfer::read_list"
+            serialize_with = "Run::write_list",
+            deserialize_with = "Run::read_list"
         )]
-        Vec<Transfer>,
+        Vec<Run>,
     ),
     /// A verified batch, retained through the given slot.
     Batch(Batch, Slot),

@@ -4,25 +4,21 @@ use std::collections::HashSet;
 use std::mem;
 
 use delmora_core::RETENTION_SLOTS;
+use delmora_mempool::{BodyId, Run, Selection, is_decisive, to_body_id};
 use delmora_storage::LedgerReader;
-use delmora_types::{Hash, Slot, Transfer};
+use delmora_types::{Slot, TransferKey, TransferRef};
 
 /// The index reads the entries of this many keys in parallel.
 const LOOKUP_GROUP_KEY_COUNT: usize = 4_096;
 /// About 70 full blocks, whose ids take 70 MB until the WAL is read.
 const MAX_DECIDED_BODY_COUNT: usize = 3_000_000;
 
-/// The first half of the hash of a transfer's body.
-type BodyId = [u8; 16];
-
-fn to_body_id(body_hash: &Hash) -> BodyId {
-    std::array::from_fn(|index| body_hash.0[index])
-}
-
 /// Drops a transfer only if the index or a block of the archive shows that it is decided.
 pub(crate) struct UndecidedFilter {
     reader: LedgerReader,
-    unchecked: Vec<Transfer>,
+    unchecked: Vec<Run>,
+    /// The keys of their transfers.
+    keys: Vec<TransferKey>,
     /// The last slot that was finalized when the oldest of the added transfers was logged.
     logged_slot: Slot,
     /// The bodies that later blocks decided. They are read when a lookup in the index first fails.
@@ -35,42 +31,39 @@ impl UndecidedFilter {
             logged_slot: reader.get_last_slot(),
             reader,
             unchecked: Vec::new(),
+            keys: Vec::new(),
             decided_bodies: None,
         }
     }
 
-    /// Adds the `transfers` of the next record.
-    pub fn add_transfers(&mut self, transfers: Vec<Transfer>, retain_through: Slot) {
+    /// Adds the `runs` of the next record.
+    pub fn add_runs(&mut self, runs: Vec<Run>, retain_through: Slot) {
         self.logged_slot = (self.logged_slot).min(retain_through.saturating_sub(RETENTION_SLOTS));
-        self.unchecked.extend(transfers);
+        (self.keys).extend(runs.iter().flat_map(Run::iter).map(TransferRef::get_key));
+        self.unchecked.extend(runs);
     }
 
     pub fn is_group_full(&self) -> bool {
-        self.unchecked.len() >= LOOKUP_GROUP_KEY_COUNT
+        self.keys.len() >= LOOKUP_GROUP_KEY_COUNT
     }
 
-    /// Returns the added transfers that still need a block. A body that outlives its key's entry
-    /// does, since a block extends or replaces the entry.
-    pub fn take_undecided(&mut self) -> Vec<Transfer> {
-        let (state, mut undecided) = (self.reader.get_state(), Vec::new());
-        for group in mem::take(&mut self.unchecked).chunks(LOOKUP_GROUP_KEY_COUNT) {
-            let keys = Vec::from_iter(group.iter().map(|item| item.as_ref().get_key()));
-            let entries = self.reader.look_up_transfers(&keys);
-            for (index, transfer) in group.iter().enumerate() {
-                let is_decided = match &entries {
-                    Ok(entries) => entries[index].is_some_and(|entry| {
-                        Some(entry.retain_until_ms) >= state.find_end_ms(&transfer.as_ref().into())
-                    }),
-                    Err(_) => (self.decided_bodies)
-                        .get_or_insert_with(|| read_decided_bodies(&self.reader, self.logged_slot))
-                        .contains(&to_body_id(&transfer.as_ref().compute_body_hash())),
-                };
-                if !is_decided {
-                    undecided.push(transfer.clone());
-                }
-            }
+    /// Passes each added run to `restore`, with its transfers that still need a block. A body that outlives
+    /// its key's entry does, since a block extends or replaces the entry.
+    pub fn flush_runs(&mut self, mut restore: impl FnMut(&Run, Selection)) {
+        let state = self.reader.get_state();
+        let mut entries =
+            (self.reader.look_up_transfers(&mem::take(&mut self.keys))).map(Vec::into_iter);
+        for run in mem::take(&mut self.unchecked) {
+            let undecided = run.select_all().filter(|index| match &mut entries {
+                Ok(entries) => entries.next().flatten().is_none_or(|entry| {
+                    Some(entry.retain_until_ms) < state.find_end_ms(&run.get_transfer(index).into())
+                }),
+                Err(_) => !(self.decided_bodies)
+                    .get_or_insert_with(|| read_decided_bodies(&self.reader, self.logged_slot))
+                    .contains(&to_body_id(&run.get_body_hashes()[index])),
+            });
+            restore(&run, undecided);
         }
-        undecided
     }
 }
 
@@ -87,7 +80,7 @@ fn read_decided_bodies(reader: &LedgerReader, logged_slot: Slot) -> HashSet<Body
         }
         if let Ok(finalized) = reader.read_block(slot) {
             let outcomes = finalized.block.iter_body_hashes().zip(&finalized.outcomes);
-            let decided = outcomes.filter(|(_, outcome)| outcome.uses_id() || outcome.is_repeat());
+            let decided = outcomes.filter(|(_, outcome)| is_decisive(**outcome));
             bodies.extend(decided.map(|(body_hash, _)| to_body_id(body_hash)));
         }
     }

@@ -1,19 +1,29 @@
-//! A model of one validator's API: its table of pending transfers, and the requests that wait.
+//! One validator's API around the production [`PendingTable`]: admission, and the requests that wait.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use delmora_api::{Limits, Quota};
 use delmora_client::failover::{RequestId, Response, TransferResponse};
 use delmora_execution::decide_transfer;
-use delmora_types::api::{FlowState, Impairment, SealSchedule};
-use delmora_types::{AbsenceClaim, ChainState, MemberId, Outcome, Slot, Transfer, TransferKey};
-use rustc_hash::{FxHashMap, FxHashSet};
+use delmora_mempool::{
+    Decision, Overload, PendingLimits, PendingRun, PendingTable, Placement, Resolution, Run,
+    Selection, Verdict,
+};
+use delmora_types::api::{FlowState, Impairment, Progress, SealSchedule};
+use delmora_types::{ChainState, MemberId, Outcome, Slot};
 
 use crate::chain::Chain;
 use crate::scenario::START_WALL_MS;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The answer to each transfer of a pending run, once it has one.
+type Waiter = Box<[OnceLock<TransferResponse>]>;
+
+fn create_waiter(run: &Run) -> Waiter {
+    vec![OnceLock::new(); run.get_transfer_count()].into()
+}
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy)]
@@ -25,17 +35,36 @@ pub(crate) struct Caller {
 }
 
 pub(crate) enum ApiRequest {
-    Submit(Vec<Transfer>),
+    Submit(Vec<Run>),
     Status,
     Proof(Slot),
+}
+
+/// The state of one submitted transfer.
+#[derive(Clone)]
+pub(crate) enum Admission {
+    /// It is the transfer at this index of this run.
+    Pending(Arc<PendingRun<Waiter>>, usize),
+    Overloaded(Overload),
+    Declined,
+}
+
+impl Admission {
+    fn get_answer(&self) -> TransferResponse {
+        match self {
+            Self::Pending(run, index) => {
+                *(run.waiter[*index].get()).unwrap_or(&TransferResponse::Pending)
+            }
+            Self::Overloaded(_) => TransferResponse::Overloaded,
+            Self::Declined => TransferResponse::Declined,
+        }
+    }
 }
 
 /// What an open request waits for.
 pub(crate) enum Condition {
     Results {
-        /// Each with its `expires_at_ms`.
-        keys: Vec<(TransferKey, u64)>,
-        answers: Vec<TransferResponse>,
+        admissions: Vec<Admission>,
         admitted_at_ms: u64,
     },
     Proof(Slot),
@@ -44,7 +73,9 @@ pub(crate) enum Condition {
 impl Condition {
     fn holds_at(&self, published: Slot) -> bool {
         match self {
-            Self::Results { answers, .. } => !answers.contains(&TransferResponse::Pending),
+            Self::Results { admissions, .. } => {
+                (admissions.iter()).all(|item| item.get_answer() != TransferResponse::Pending)
+            }
             Self::Proof(slot) => *slot <= published,
         }
     }
@@ -56,9 +87,39 @@ pub(crate) struct OpenRequest {
     pub deadline_ms: u64,
 }
 
-/// Returns whether no block after `state` applies the attempt.
-fn has_ended(state: &ChainState, key: TransferKey, expires_at_ms: u64) -> bool {
-    state.find_end_ms(&AbsenceClaim { key, expires_at_ms }) < Some(state.get_next_start_ms())
+/// Stores the answers of `resolutions`, given the chain through `slot`.
+fn store_answers(chain: &Chain, slot: Slot, resolutions: Vec<Resolution<Waiter>>) {
+    for Resolution {
+        run,
+        indexes,
+        verdict,
+    } in resolutions
+    {
+        for index in indexes {
+            let used_slot = chain.find_applied_slot(run.run.get_transfer(index).get_key(), slot);
+            let answer = used_slot
+                .map(TransferResponse::Finalized)
+                .unwrap_or(match verdict {
+                    Verdict::InBlock { .. } | Verdict::Indexed(_) => TransferResponse::Declined,
+                    Verdict::PastDeadline => TransferResponse::Refused,
+                    Verdict::Outdated | Verdict::Withdrawn => TransferResponse::Overloaded,
+                });
+            (run.waiter[index].set(answer)).expect("a transfer is resolved once");
+        }
+    }
+}
+
+fn apply_placements(admissions: &mut [Admission], placements: Vec<Placement<Waiter>>) {
+    for Placement { indexes, decision } in placements {
+        for (offset, admission) in admissions[indexes].iter_mut().enumerate() {
+            *admission = match &decision {
+                Decision::Pending { run, first_index } => {
+                    Admission::Pending(run.clone(), first_index + offset)
+                }
+                Decision::Refused(cause) => Admission::Overloaded(*cause),
+            };
+        }
+    }
 }
 
 pub(crate) struct Api {
@@ -71,25 +132,23 @@ pub(crate) struct Api {
     open_requests: Vec<OpenRequest>,
     /// No open request ends before this time, unless a slot is published.
     next_deadline_ms: u64,
-    /// The debtor, size and deadline of each pending transfer.
-    pending: FxHashMap<TransferKey, (MemberId, usize, u64)>,
-    /// The production quota, on a clock that is the virtual one plus `epoch`.
-    quota: Quota,
-    epoch: Instant,
+    pub table: PendingTable<Waiter>,
+    /// The last slot that `table` has seen: `published`, or that of the process's start.
+    resolved: Slot,
     impairment: Option<Impairment>,
 }
 
 impl Api {
-    pub fn new(member_count: usize) -> Self {
+    pub fn new(tip: &ChainState) -> Self {
+        let max_block_bytes = tip.get_configuration().get_parameters().max_block_bytes;
         Self {
             published: Slot(0),
             proved_slots: BTreeSet::new(),
             unread_requests: Vec::new(),
             open_requests: Vec::new(),
             next_deadline_ms: 0,
-            pending: FxHashMap::default(),
-            quota: Quota::new(&Limits::default(), member_count),
-            epoch: Instant::now(),
+            table: PendingTable::new(PendingLimits::for_block_size(max_block_bytes), tip),
+            resolved: tip.get_link().slot,
             impairment: None,
         }
     }
@@ -99,74 +158,78 @@ impl Api {
         (self.impairment, self.next_deadline_ms) = (impairment, 0);
     }
 
-    /// Returns the flow control headers of a response to `_member`.
-    pub fn get_flow_state(&self, _member: MemberId) -> FlowState {
+    /// Returns the flow control headers of a response to `member`.
+    pub fn get_flow_state(&self, member: MemberId) -> FlowState {
+        let window = self.table.get_window(member);
         FlowState {
+            window_bytes: Some(window.window_bytes),
+            progress: Some(Progress {
+                finalized_slot: self.published,
+                decided_slot: window.decided_slot,
+            }),
             impairment: self.impairment,
-            ..FlowState::default()
         }
     }
 
-    /// Returns whether the quota admits `transfer`, which is known before its verification.
-    pub fn has_capacity(&self, transfer: &Transfer, now_ms: u64) -> bool {
-        let (transfer, byte_size) = (transfer.as_ref(), transfer.get_pending_size());
-        let member = transfer.get_debtor_member();
-        let remaining_ms = transfer
-            .get_expires_at_ms()
-            .saturating_sub(START_WALL_MS + now_ms);
-        self.quota.has_capacity(member, byte_size)
-            && self.quota.can_meet_deadline(member, remaining_ms)
+    /// Counts the transfers of `runs` that need a signature check.
+    pub fn count_unverified(&self, runs: &[Run]) -> usize {
+        let mut free_bytes = runs
+            .first()
+            .map_or(0, |run| self.table.get_admissible_bytes(run.get_member()));
+        let count_run = |run: &Run| {
+            let is_admissible = free_bytes > 0;
+            let count = (self.table.screen_run(run, run.select_all())).1.count();
+            free_bytes = free_bytes.saturating_sub(count.min(1) * run.as_bytes().len());
+            count * usize::from(is_admissible)
+        };
+        runs.iter().map(count_run).sum()
     }
 
-    /// Returns the first answer to each of `transfers`, and retains those that the core must get.
-    pub fn admit_transfers(
-        &mut self,
+    /// Returns the admission of each transfer of `runs`, and the runs that the core must get.
+    pub fn admit_runs(
+        &self,
         chain: &Chain,
-        transfers: &mut Vec<Transfer>,
+        runs: &[Run],
         now_ms: u64,
-    ) -> Vec<TransferResponse> {
-        let (mut answers, state) = (Vec::new(), chain.get_state(self.published));
-        transfers.retain(|transfer| {
-            let key = transfer.as_ref().get_key();
-            let is_pending = self.pending.contains_key(&key);
-            let expires_at_ms = transfer.as_ref().get_expires_at_ms();
-            let answer = match chain.find_applied_slot(key, self.published) {
-                Some(slot) => TransferResponse::Finalized(slot),
-                None if has_ended(state, key, expires_at_ms) => TransferResponse::Refused,
-                None if matches!(
-                    decide_transfer(state, transfer.as_ref(), START_WALL_MS + now_ms, None),
-                    Outcome::Early | Outcome::OverQuota | Outcome::Unmigrated
-                ) =>
-                {
-                    TransferResponse::Declined
-                }
-                None if is_pending || self.has_capacity(transfer, now_ms) => {
-                    TransferResponse::Pending
-                }
-                None => TransferResponse::Overloaded,
+    ) -> (Vec<Admission>, Vec<Run>) {
+        let (table, tip) = (&self.table, chain.get_state(self.resolved));
+        let (mut admissions, mut submitted) = (Vec::new(), Vec::new());
+        for run in runs {
+            let find_entry = |run: &Run, index| {
+                chain.find_entry(run.get_transfer(index).get_key(), self.resolved)
             };
-            answers.push(answer);
-            let is_new = answer == TransferResponse::Pending && !is_pending;
-            if is_new {
-                self.insert_transfer(transfer);
+            let candidates = run.select_all().filter(|index| {
+                let (transfer, entry) = (run.get_transfer(index), find_entry(run, index));
+                !matches!(
+                    decide_transfer(tip, transfer, START_WALL_MS + now_ms, entry),
+                    Outcome::Early | Outcome::OverQuota | Outcome::Unmigrated
+                )
+            });
+            let start = admissions.len();
+            admissions.resize(start + run.get_transfer_count(), Admission::Declined);
+            let (placements, unverified) = table.screen_run(run, candidates);
+            apply_placements(&mut admissions[start..], placements);
+            let (placements, inserted) =
+                table.insert_run(run, unverified, tip, now_ms, create_waiter);
+            apply_placements(&mut admissions[start..], placements);
+            if let Some(pending) = inserted {
+                let indexes = 0..pending.run.get_transfer_count();
+                let lookups = Vec::from_iter(indexes.map(|index| find_entry(&pending.run, index)));
+                store_answers(
+                    chain,
+                    self.resolved,
+                    table.apply_lookups(&pending, &lookups, tip),
+                );
+                submitted.extend(table.extract_unresolved(&pending));
             }
-            is_new
-        });
-        answers
-    }
-
-    /// Charges `transfer` until the core releases it.
-    pub fn insert_transfer(&mut self, transfer: &Transfer) {
-        let (transfer, byte_size) = (transfer.as_ref(), transfer.get_pending_size());
-        let (member, expires_at_ms) = (transfer.get_debtor_member(), transfer.get_expires_at_ms());
-        self.quota.charge_bytes(member, byte_size);
-        (self.pending).insert(transfer.get_key(), (member, byte_size, expires_at_ms));
-    }
-
-    pub fn release_quota(&mut self, byte_counts: BTreeMap<MemberId, usize>) {
-        for (member, byte_count) in byte_counts {
-            self.quota.release_bytes(member, byte_count);
         }
+        (admissions, submitted)
+    }
+
+    /// Charges a `run` that the core gets without an admission. Its `pending` transfers enter the table.
+    pub fn charge_run(&self, chain: &Chain, run: &Run, pending: Selection, now_ms: u64) {
+        let (tip, clock_ms) = (chain.get_state(self.resolved), START_WALL_MS + now_ms);
+        (self.table).restore_run(run, pending, tip, clock_ms, now_ms, create_waiter(run));
     }
 
     pub fn add_request(&mut self, request: OpenRequest) {
@@ -189,37 +252,16 @@ impl Api {
     }
 
     pub fn publish_through(&mut self, chain: &Chain, slot: Slot, now_ms: u64) {
-        self.quota
-            .record_block(self.epoch + Duration::from_millis(now_ms));
-        let blocks =
-            (self.published.next().0..=slot.0).filter_map(|slot| chain.get_block(Slot(slot)));
-        let refused: FxHashSet<_> = (blocks.flat_map(|finalized| finalized.iter_outcomes()))
-            .filter(|(_, outcome)| matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated))
-            .map(|(transfer, _)| transfer.get_key())
-            .collect();
-        let state = chain.get_state(slot);
-        (self.published, self.next_deadline_ms) = (slot, 0);
-        self.pending
-            .retain(|key, (member, byte_count, expires_at_ms)| {
-                let is_applied = chain.is_applied_through(*key, slot);
-                if is_applied {
-                    self.quota.record_finalized(*member, *byte_count);
-                }
-                !is_applied && !refused.contains(key) && !has_ended(state, *key, *expires_at_ms)
-            });
-        for request in &mut self.open_requests {
-            if let Condition::Results { keys, answers, .. } = &mut request.condition {
-                for ((key, expires_at_ms), answer) in keys.iter().zip(answers) {
-                    if let Some(applied_slot) = chain.find_applied_slot(*key, slot) {
-                        *answer = TransferResponse::Finalized(applied_slot);
-                    } else if has_ended(state, *key, *expires_at_ms) {
-                        *answer = TransferResponse::Refused;
-                    } else if refused.contains(key) {
-                        *answer = TransferResponse::Declined;
-                    }
-                }
-            }
+        while self.resolved < slot {
+            self.resolved = self.resolved.next();
+            let finalized = chain
+                .get_block(self.resolved)
+                .expect("the slot is executed");
+            let (tip, clock_ms) = (chain.get_state(self.resolved), START_WALL_MS + now_ms);
+            let resolutions = (self.table).resolve_block(finalized, tip, clock_ms, now_ms, drop);
+            store_answers(chain, self.resolved, resolutions);
         }
+        (self.published, self.next_deadline_ms) = (slot, 0);
     }
 
     /// Ends the requests whose condition holds or whose deadline has passed.
@@ -239,14 +281,13 @@ impl Api {
         });
         let build_response = |condition| match condition {
             Condition::Results {
-                keys,
-                answers,
+                admissions,
                 admitted_at_ms,
             } => Response::Submit {
-                retry_after: (answers.contains(&TransferResponse::Overloaded)
-                    && self.quota.is_backlogged(keys[0].0.debtor_member))
-                .then_some(RETRY_AFTER),
-                answers,
+                retry_after: (admissions.iter())
+                    .any(|item| matches!(item, Admission::Overloaded(Overload::Window)))
+                    .then_some(RETRY_AFTER),
+                answers: admissions.iter().map(Admission::get_answer).collect(),
                 seal_schedule: Some(SealSchedule {
                     admitted_at_ms,
                     seal_times_ms: list_seal_times_ms(),

@@ -86,7 +86,7 @@ pub(crate) fn describe_message(message: &Message) -> String {
 
 pub(crate) fn describe_record(record: &Record) -> String {
     match record.clone() {
-        Record::Submitted(transfers) => format!("submitted transfer_count={}", transfers.len()),
+        Record::Submitted(runs) => format!("submitted run_count={}", runs.len()),
         Record::Batch(batch, _) => describe_message(&Message::Batch(batch)),
         Record::Manifest(manifest) => describe_message(&Message::Manifest(manifest)),
         Record::Proposal(proposal) => describe_message(&Message::Proposal(proposal)),

@@ -236,9 +236,12 @@ impl IdentityState {
         extensions: &[IndexUpdate],
         index_updates: &[IndexUpdate],
     ) -> Option<PermanentRecord> {
-        for (transfer, outcome) in block.iter_transfers().zip(outcomes) {
-            self.record_outcome(transfer, *outcome);
-            self.record_coverage(transfer, *outcome, block.get_header().timestamp_ms);
+        let timestamp_ms = block.get_header().timestamp_ms;
+        for (batch, outcomes) in block.iter_batch_items(outcomes) {
+            for (transfer, outcome) in batch.iter().zip(outcomes) {
+                self.record_outcome(transfer, *outcome);
+                self.record_coverage(transfer, *outcome, timestamp_ms);
+            }
         }
         extensions
             .iter()

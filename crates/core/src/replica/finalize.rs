@@ -150,11 +150,10 @@ impl Replica {
             .handle_executed(context, &mut self.outbox, link);
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);
-        self.origin.handle_outcomes(context, pool, finalized);
+        self.origin.handle_outcomes(context, finalized);
         pool.retire_superseded_batches(context, link.slot);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
-        self.origin.release_quota(context, &mut self.outbox);
         self.advance_window(self.context.chain.get_window_end());
     }
 

@@ -3,5 +3,6 @@
 mod caps;
 mod chain;
 mod coverage;
+mod large_block;
 mod model;
 mod rules;
