@@ -3,6 +3,7 @@
 //! An edited row has a new id, so the ledger alone would pay it beside its original. The markers of a name
 //! form a chain, in which each file contains the previous one. A row is signed only if one of them is its file's.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +17,7 @@ use futures_util::future::try_join_all;
 use tokio::sync::OnceCell;
 
 use crate::error::{InvalidInput, OutcomeOpen};
-use crate::input::{Row, compute_horizon_ms, iter_content_ids};
+use crate::input::{Row, Rows, compute_horizon_ms, iter_content_ids};
 use crate::network::Network;
 use crate::range::{Range, find_first_slot};
 use crate::reference::normalize_text;
@@ -35,7 +36,7 @@ pub(crate) enum Permission {
 }
 
 /// Returns the marker of `rows`, which does not depend on their order, dates or deadlines. It is a stored format.
-fn build_marker<'a>(rows: impl Iterator<Item = &'a Row>) -> Marker {
+fn build_marker<'a>(rows: impl Iterator<Item = Cow<'a, Row>>) -> Marker {
     let mut fingerprints =
         Vec::from_iter(rows.map(|row| Fingerprints::compute(row.unsigned.as_ref()).undated));
     fingerprints.sort_unstable();
@@ -50,14 +51,14 @@ fn build_marker<'a>(rows: impl Iterator<Item = &'a Row>) -> Marker {
 enum RowUse {
     Used(Slot),
     Unused,
-    Undecided(String),
+    Undecided(Box<str>),
 }
 
 pub(crate) struct Batch<'a> {
     network: &'a Network,
     client: &'a Client,
     name: &'a str,
-    rows: &'a [Row],
+    rows: &'a dyn Rows,
     marker: Marker,
     /// The rows are to be cancelled, which is safe for a batch that was paid in part without a marker.
     is_cancellation: bool,
@@ -68,7 +69,7 @@ impl<'a> Batch<'a> {
     pub fn new(
         (network, client): (&'a Network, &'a Client),
         name: &'a str,
-        rows: &'a [Row],
+        rows: &'a dyn Rows,
         is_cancellation: bool,
     ) -> Self {
         Self {
@@ -76,7 +77,7 @@ impl<'a> Batch<'a> {
             client,
             name,
             rows,
-            marker: build_marker(rows.iter()),
+            marker: build_marker(rows.iter_rows()),
             is_cancellation,
             uses: OnceCell::new(),
         }
@@ -143,7 +144,9 @@ impl<'a> Batch<'a> {
             };
             match stored.as_ref().get_marker() {
                 Some(marker) if marker == self.marker => break,
-                Some(Marker::Batch { row_count, .. }) if row_count >= self.rows.len() as u64 => {
+                Some(Marker::Batch { row_count, .. })
+                    if row_count >= self.rows.count_rows() as u64 =>
+                {
                     return Err(self.describe_refusal(row_count));
                 }
                 Some(marker @ Marker::Batch { row_count, .. }) => {
@@ -180,17 +183,17 @@ impl<'a> Batch<'a> {
         anyhow::anyhow!(InvalidInput(format!(
             "--batch-id {:?} names a file of {row_count} rows, and this file of {} rows neither equals nor extends it. Nothing was sent, because an edited row has a new id and would be paid beside its original. {advice}",
             self.name,
-            self.rows.len()
+            self.rows.count_rows()
         )))
     }
 
     /// A digest identifies a subset only if that is guessed: it is the first rows, or those whose ids are used.
     async fn contains_rows(&self, row_count: u64, marker: &Marker) -> Result<bool> {
-        if build_marker(self.rows.iter().take(row_count as usize)) == *marker {
+        if build_marker(self.rows.iter_rows().take(row_count as usize)) == *marker {
             return Ok(true);
         }
         let uses = self.look_up_uses().await?;
-        let used_rows = (self.rows.iter().zip(uses))
+        let used_rows = (self.rows.iter_rows().zip(uses))
             .filter_map(|(row, row_use)| matches!(row_use, RowUse::Used(_)).then_some(row));
         if build_marker(used_rows) == *marker {
             return Ok(true);
@@ -200,20 +203,21 @@ impl<'a> Batch<'a> {
 
     async fn look_up_uses(&self) -> Result<&[RowUse]> {
         let look_up_rows = async || {
-            let mut uses = vec![RowUse::Unused; self.rows.len()];
+            let mut uses = vec![RowUse::Unused; self.rows.count_rows()];
             let record_use = |index: usize, result: PaymentResult| {
                 uses[index] = match result.applied {
                     Some((_, finality)) => RowUse::Used(finality.slot),
                     None if result.status == PaymentStatus::Indeterminate => {
-                        RowUse::Undecided(result.reason)
+                        RowUse::Undecided(result.reason.into())
                     }
                     None => RowUse::Unused,
                 };
                 anyhow::Ok(())
             };
-            (self
-                .client
-                .look_up_payments(self.rows.iter().map(Row::to_payment), record_use))
+            (self.client.look_up_payments(
+                self.rows.iter_rows().map(|row| row.to_payment()),
+                record_use,
+            ))
             .await?;
             anyhow::Ok(uses)
         };
@@ -221,7 +225,7 @@ impl<'a> Batch<'a> {
     }
 
     fn require_decided_uses(&self, uses: &[RowUse]) -> Result<()> {
-        for (row, row_use) in self.rows.iter().zip(uses) {
+        for (row, row_use) in self.rows.iter_rows().zip(uses) {
             if let RowUse::Undecided(reason) = row_use {
                 bail!(OutcomeOpen(format!(
                     "nothing was sent, because no validator can tell whether line {} is paid: {reason}",
@@ -253,8 +257,8 @@ impl<'a> Batch<'a> {
             false => self.look_up_uses().await?,
         };
         // In version 4, the rows of another debtor have their own marker.
-        let is_earlier_use = |(row, row_use): (&Row, &RowUse)| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot || row.get_key().debtor_member == debtor);
-        let paid_index = self.rows.iter().zip(uses).position(is_earlier_use);
+        let is_earlier_use = |(row, row_use): (Cow<'_, Row>, &RowUse)| matches!(row_use, RowUse::Used(slot) if *slot < switch_slot || row.get_key().debtor_member == debtor);
+        let paid_index = self.rows.iter_rows().zip(uses).position(is_earlier_use);
         if paid_index.is_some() && self.is_every_id_used().await? {
             return Ok(Some(Permission::LookUp));
         }
@@ -267,7 +271,7 @@ impl<'a> Batch<'a> {
             (None, Some(_)) if self.is_cancellation => return Ok(Some(Permission::Sign)),
             (None, Some(index)) => format!(
                 "line {} is paid, and other rows are not",
-                self.rows[index].line
+                self.rows.get_row(index).line
             ),
             (None, None) => return Ok(None),
         };
@@ -281,7 +285,7 @@ impl<'a> Batch<'a> {
     async fn refuse_unnamed_payments(&self, debtor: MemberId, horizon_ms: u64) -> Result<()> {
         let rows = Vec::from_iter(
             self.rows
-                .iter()
+                .iter_rows()
                 .filter(|row| row.get_key().debtor_member == debtor),
         );
         let keys = Vec::from_iter(rows.iter().map(|row| {
@@ -322,7 +326,7 @@ impl<'a> Batch<'a> {
         let configuration = self.client.get_configuration();
         let dates_ms = self
             .rows
-            .iter()
+            .iter_rows()
             .filter_map(|row| row.previous_date_ms.or(row.date_ms));
         let horizon_ms = dates_ms.min().map_or(0, |date_ms| {
             compute_horizon_ms(date_ms, configuration.get_parameters())
@@ -339,7 +343,7 @@ impl<'a> Batch<'a> {
             to_slot: Some(finalized_slot),
             ..Range::default()
         };
-        let ids: HashSet<_> = self.rows.iter().map(|row| row.get_key().id).collect();
+        let ids: HashSet<_> = self.rows.iter_rows().map(|row| row.get_key().id).collect();
         let mut reader = StatementReader::open(self.client, debtor, range).await?;
         while let Some(part) = reader.read_part().await? {
             for slot in part.iter_slots() {

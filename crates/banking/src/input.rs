@@ -12,6 +12,7 @@ mod padded_quotes;
 mod row;
 mod spreadsheet;
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -27,11 +28,32 @@ pub use self::date::compute_expiry_ms;
 pub(crate) use self::date::compute_horizon_ms;
 pub use self::options::InputOptions;
 pub(crate) use self::row::iter_row_keys;
-pub use self::row::{Row, TransferFile};
+pub use self::row::{Row, Rows, TransferFile};
 use crate::error::InvalidInput;
-use crate::text::normalize_line_endings;
+use crate::spool::Spool;
+use crate::text::{normalize_line_endings, normalize_line_endings_in_place};
 
 const MAX_FILE_BYTES: u64 = 2 << 30;
+
+/// A file whose rows need little memory.
+pub type SpooledFile = TransferFile<Spool<Row>>;
+
+impl<R: Rows> TransferFile<R> {
+    /// Refuses a file with a row that has no date, and so cannot be submitted.
+    pub fn require_dates(self) -> Result<Self> {
+        let line = self
+            .rows
+            .iter_rows()
+            .find(|row| row.date_ms.is_none())
+            .map(|row| row.line);
+        match line {
+            None => Ok(self),
+            Some(line) => bail!(InvalidInput(format!(
+                "line {line} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat"
+            ))),
+        }
+    }
+}
 
 impl TransferFile {
     /// Reads `path`: JSON Lines if it starts with `{`, otherwise CSV.
@@ -40,12 +62,70 @@ impl TransferFile {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        let read_file = || Self::read_from(File::open(path)?, configuration, options);
-        read_file().with_context(|| path.display().to_string())
+        SpooledFile::read_spooled(path, configuration, options).map(Self::from)
     }
 
     /// Like [`Self::read`]. It reads `reader` once, so that may be a pipe.
     pub(crate) fn read_from(
+        reader: impl Read,
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
+        SpooledFile::spool_reader(reader, configuration, options).map(Self::from)
+    }
+
+    /// Parses the contents of a file. See [`Self::read`].
+    pub fn parse(
+        bytes: &[u8],
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
+        SpooledFile::spool_bytes(bytes.to_vec(), configuration, options).map(Self::from)
+    }
+
+    /// Validates one transfer that is given as column values, such as command line arguments.
+    pub fn from_fields(
+        fields: &[(Column, &str)],
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
+        let file = RowCollector::collect_rows(configuration, options, |collector| {
+            collector
+                .add_fields(1, fields.iter().copied())
+                .map_err(|error| anyhow!(error))
+        })?;
+        control::check_totals(&file.rows, options)?;
+        Ok(file.into())
+    }
+}
+
+impl From<TransferFile> for SpooledFile {
+    fn from(file: TransferFile) -> Self {
+        let (mut rows, columns) = (Spool::default(), file.columns);
+        file.rows.iter().for_each(|row| rows.push_item(row));
+        Self { rows, columns }
+    }
+}
+
+impl From<SpooledFile> for TransferFile {
+    fn from(SpooledFile { rows, columns }: SpooledFile) -> Self {
+        let rows = rows.iter_rows().map(Cow::into_owned).collect();
+        Self { rows, columns }
+    }
+}
+
+impl SpooledFile {
+    /// Like [`TransferFile::read`].
+    pub fn read_spooled(
+        path: &Path,
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
+        let read_file = || Self::spool_reader(File::open(path)?, configuration, options);
+        read_file().with_context(|| path.display().to_string())
+    }
+
+    fn spool_reader(
         reader: impl Read,
         configuration: &Configuration,
         options: &InputOptions,
@@ -58,12 +138,11 @@ impl TransferFile {
                 "the file exceeds the limit of {MAX_FILE_BYTES} bytes; split it"
             ))
         );
-        Self::parse(&bytes, configuration, options).map_err(InvalidInput::mark_error)
+        Self::spool_bytes(bytes, configuration, options).map_err(InvalidInput::mark_error)
     }
 
-    /// Parses the contents of a file. See [`Self::read`].
-    pub fn parse(
-        bytes: &[u8],
+    fn spool_bytes(
+        mut bytes: Vec<u8>,
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
@@ -74,7 +153,12 @@ impl TransferFile {
         let label = options.encoding.as_deref().unwrap_or("utf-8");
         let encoding = encoding_rs::Encoding::for_label(label.as_bytes())
             .ok_or_else(|| anyhow!("--encoding {label:?} is unknown"))?;
-        let (text, encoding, is_malformed) = encoding.decode(bytes);
+        // A copy of the text would double the memory.
+        let actual = encoding_rs::Encoding::for_bom(&bytes).map_or(encoding, |(actual, _)| actual);
+        if actual.is_ascii_compatible() {
+            normalize_line_endings_in_place(&mut bytes);
+        }
+        let (text, encoding, is_malformed) = encoding.decode(&bytes);
         if is_malformed {
             let line = 1 + text
                 .split('\u{fffd}')
@@ -92,7 +176,7 @@ impl TransferFile {
             !encoding.is_ascii_compatible()
                 || encoding == encoding_rs::UTF_8
                 || bytes.is_ascii()
-                || str::from_utf8(bytes).is_err(),
+                || str::from_utf8(&bytes).is_err(),
             "the file is valid UTF-8, which --encoding {label} would garble; omit --encoding"
         );
         let text = normalize_line_endings(text);
@@ -106,32 +190,6 @@ impl TransferFile {
                 return Ok(());
             }
             csv_file::read_rows(&text, collector)
-        })?;
-        control::check_totals(&file.rows, options)?;
-        Ok(file)
-    }
-
-    /// Refuses a file with a row that has no date, and so cannot be submitted.
-    pub fn require_dates(self) -> Result<Self> {
-        match self.rows.iter().find(|row| row.date_ms.is_none()) {
-            None => Ok(self),
-            Some(row) => bail!(InvalidInput(format!(
-                "line {} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat",
-                row.line
-            ))),
-        }
-    }
-
-    /// Validates one transfer that is given as column values, such as command line arguments.
-    pub fn from_fields(
-        fields: &[(Column, &str)],
-        configuration: &Configuration,
-        options: &InputOptions,
-    ) -> Result<Self> {
-        let file = RowCollector::collect_rows(configuration, options, |collector| {
-            collector
-                .add_fields(1, fields.iter().copied())
-                .map_err(|error| anyhow!(error))
         })?;
         control::check_totals(&file.rows, options)?;
         Ok(file)

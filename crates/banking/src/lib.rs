@@ -22,6 +22,7 @@ pub mod reference;
 pub mod results;
 pub mod row_result;
 pub mod settlement;
+pub mod spool;
 pub mod statement;
 pub mod status;
 pub mod submit;

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{Slot, TransferKey};
 use indicatif::ProgressBar;
 use uuid::Uuid;
@@ -14,6 +15,7 @@ use crate::network::Network;
 use crate::output::{OutputFile, OutputKind, create_progress_bar};
 use crate::receipt_file::ReceiptAppender;
 use crate::row_result::{RowResult, RowStatus, Subject, describe_key};
+use crate::spool::Spool;
 use crate::text::escape_cell;
 
 pub(crate) const MAX_LISTED_ROW_COUNT: usize = 20;
@@ -82,24 +84,19 @@ impl std::fmt::Display for Summary {
     }
 }
 
-/// A row's result without its proof.
+/// A row's result without its status and its proof.
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Record {
-    line: u64,
     reference: Box<str>,
     key: TransferKey,
-    status: RowStatus,
     slot: Option<Slot>,
     reason: String,
 }
 
 impl Record {
-    fn describe_result(&self) -> String {
+    fn describe_result(&self, status: RowStatus) -> String {
         let Self {
-            key,
-            status,
-            slot,
-            reason,
-            ..
+            key, slot, reason, ..
         } = self;
         let slot = slot
             .map(|slot| format!(" in slot {slot}"))
@@ -124,7 +121,9 @@ fn create_results_file(path: Option<&Path>) -> Result<Option<OutputFile>> {
 
 /// Receives the results in any order and reports them in row order. Receipts are written as they arrive.
 pub struct ResultWriter {
-    records: Vec<Record>,
+    records: Spool<Record>,
+    /// The line, the index in `records` and the status of each result.
+    entries: Vec<(u64, u32, RowStatus)>,
     results_path: Option<PathBuf>,
     receipts: Option<ReceiptAppender>,
     progress: ProgressBar,
@@ -149,7 +148,8 @@ impl ResultWriter {
         // The path is only checked now, so that a killed run leaves no temporary file.
         create_results_file(paths.results.as_deref())?;
         Ok(Self {
-            records: Vec::with_capacity(row_count),
+            records: Spool::default(),
+            entries: Vec::with_capacity(row_count),
             results_path: paths.results.clone(),
             receipts: paths.receipts.as_deref().map(open_receipts).transpose()?,
             progress: create_progress_bar(row_count as u64, "transfers"),
@@ -164,11 +164,10 @@ impl ResultWriter {
             reason,
             proof,
         } = result;
-        self.records.push(Record {
-            line,
+        (self.entries).push((line, self.records.count_items() as u32, status));
+        self.records.push_item(&Record {
             reference: reference.into(),
             key,
-            status,
             slot,
             reason,
         });
@@ -182,47 +181,53 @@ impl ResultWriter {
     /// The summary describes the rows whose status fails `is_success`.
     pub(crate) fn finish(mut self, is_success: fn(RowStatus) -> bool) -> Result<Summary> {
         let unanchored_slots = self.receipts.map(ReceiptAppender::sync_file).transpose()?;
-        self.records.sort_unstable_by_key(|record| record.line);
+        self.entries.sort_unstable();
+        let read_record = |index: u32| self.records.read_item(index as usize);
         let mut results_file = create_results_file(self.results_path.as_deref())?;
         if let Some(file) = &mut results_file {
             writeln!(file, "{},reference", RESULTS_OUTPUT.prefix)?;
             let mut writer = csv::Writer::from_writer(file);
-            for Record {
-                line,
-                reference,
-                key,
-                status,
-                slot,
-                reason,
-            } in &self.records
-            {
+            for &(line, index, status) in &self.entries {
+                let Record {
+                    reference,
+                    key,
+                    slot,
+                    reason,
+                } = read_record(index);
                 writer.serialize((
                     line,
                     key.debtor_member,
                     Uuid::from_bytes(key.id),
                     status.get_name(),
                     slot,
-                    escape_cell(reason),
-                    escape_cell(reference),
+                    escape_cell(&reason),
+                    escape_cell(&reference),
                 ))?;
             }
             writer.flush()?;
         }
         results_file.map(OutputFile::commit).transpose()?;
         let mut counts = BTreeMap::new();
-        for record in &self.records {
-            *counts.entry(record.status).or_default() += 1;
+        for (.., status) in &self.entries {
+            *counts.entry(*status).or_default() += 1;
         }
-        let details = match &self.records[..] {
-            [record] => vec![record.describe_result()],
-            records => {
+        let details = match &self.entries[..] {
+            [(_, index, status)] => vec![read_record(*index).describe_result(*status)],
+            entries => {
+                let iter_failures = |is_unsent: bool| {
+                    (entries.iter()).filter(move |(.., status)| {
+                        !is_success(*status) && (*status == RowStatus::NotSent) == is_unsent
+                    })
+                };
                 // The rows that stopped a run come before those that it did not send.
-                let (unsent, others): (Vec<_>, Vec<_>) = (records.iter())
-                    .filter(|record| !is_success(record.status))
-                    .partition(|record| record.status == RowStatus::NotSent);
-                (others.into_iter().chain(unsent))
+                (iter_failures(false).chain(iter_failures(true)))
                     .take(MAX_LISTED_ROW_COUNT)
-                    .map(|record| format!("line {}: {}", record.line, record.describe_result()))
+                    .map(|(line, index, status)| {
+                        format!(
+                            "line {line}: {}",
+                            read_record(*index).describe_result(*status)
+                        )
+                    })
                     .collect()
             }
         };

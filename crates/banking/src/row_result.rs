@@ -7,6 +7,7 @@ use uuid::Uuid;
 
 use crate::amount::describe_amount;
 use crate::comparison::iter_differences;
+use crate::input::Rows;
 use crate::input::{Column, Row};
 use crate::time::TimeMs;
 
@@ -139,6 +140,39 @@ impl<'a> Subject<'a> {
                 ..query.key.into()
             },
         }
+    }
+}
+
+/// The subjects of one run.
+pub(crate) enum Subjects<'a> {
+    /// The rows at these indexes.
+    Rows(&'a dyn Rows, Vec<u32>),
+    Id(&'a IdQuery),
+}
+
+impl<'a> Subjects<'a> {
+    pub fn from_rows(rows: &'a dyn Rows) -> Self {
+        Self::Rows(rows, Vec::from_iter(0..rows.count_rows() as u32))
+    }
+
+    pub fn get_count(&self) -> usize {
+        match self {
+            Self::Rows(_, indexes) => indexes.len(),
+            Self::Id(_) => 1,
+        }
+    }
+
+    pub fn visit_subject<T>(&self, index: usize, visit: impl FnOnce(Subject<'_>) -> T) -> T {
+        match self {
+            Self::Rows(rows, indexes) => {
+                visit(Subject::Row(&rows.get_row(indexes[index] as usize)))
+            }
+            Self::Id(query) => visit(Subject::Id(query)),
+        }
+    }
+
+    pub fn iter_payments(&self) -> impl Iterator<Item = Payment> {
+        (0..self.get_count()).map(|index| self.visit_subject(index, |subject| subject.to_payment()))
     }
 }
 

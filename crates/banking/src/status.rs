@@ -12,7 +12,7 @@ use crate::input::{InputOptions, Row, TransferFile, check_totals};
 use crate::network::Network;
 use crate::receipt_file::{LINE_PREFIX, read_receipt_rows};
 use crate::results::{ResultWriter, Summary};
-use crate::row_result::{IdQuery, RowResult, RowStatus, Subject};
+use crate::row_result::{IdQuery, RowResult, RowStatus, Subjects};
 
 /// Returns the rows of `path`, which is a transfer file or a receipts file, and may be a pipe.
 pub fn read_lookup_rows(
@@ -40,7 +40,7 @@ pub async fn look_up_id(
     query: &IdQuery,
     writer: ResultWriter,
 ) -> Result<Summary> {
-    look_up_subjects(network, &[Subject::Id(query)], writer).await
+    look_up_subjects(network, &Subjects::Id(query), writer).await
 }
 
 /// Looks up `rows`.
@@ -49,30 +49,25 @@ pub async fn look_up_rows(
     rows: &[Row],
     writer: ResultWriter,
 ) -> Result<Summary> {
-    look_up_subjects(
-        network,
-        &Vec::from_iter(rows.iter().map(Subject::Row)),
-        writer,
-    )
-    .await
+    look_up_subjects(network, &Subjects::from_rows(&rows), writer).await
 }
 
 async fn look_up_subjects(
     network: &Network,
-    subjects: &[Subject<'_>],
+    subjects: &Subjects<'_>,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
     let client = network.start_client()?;
     // It verifies a proof, because the validators of another network would answer `unknown`.
     client.get_finalized_slot().await?;
-    let payments = subjects.iter().map(|subject| subject.to_payment());
     let write_result = |index: usize, result| {
-        let (subject, configuration) = (subjects[index], client.get_configuration());
-        writer.write_result(
-            subject,
-            RowResult::from_payment(subject, result, configuration.get_parameters()),
-        )
+        let configuration = client.get_configuration();
+        subjects.visit_subject(index, |subject| {
+            let result = RowResult::from_payment(subject, result, configuration.get_parameters());
+            writer.write_result(subject, result)
+        })
     };
+    let payments = subjects.iter_payments();
     client.look_up_payments(payments, write_result).await?;
     writer.finish(RowStatus::is_finalized)
 }

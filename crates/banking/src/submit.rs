@@ -13,11 +13,11 @@ use delmora_types::{MemberId, SecretKey};
 use crate::amount::Totals;
 use crate::batch::{Batch, Permission};
 use crate::error::{InvalidInput, OutcomeOpen};
-use crate::input::{Column, Row};
+use crate::input::{Column, Rows};
 use crate::network::Network;
 use crate::output::create_progress_bar;
 use crate::results::{ResultWriter, Summary};
-use crate::row_result::{IdQuery, RowResult, RowStatus, Subject};
+use crate::row_result::{IdQuery, RowResult, RowStatus, Subject, Subjects};
 use crate::time::TimeMs;
 
 type SecretKeys = BTreeMap<MemberId, SecretKey>;
@@ -30,8 +30,8 @@ enum Operation {
 }
 
 /// Writes `rows` as JSON Lines with their ids, which is itself a valid transfer file.
-pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {
-    for row in rows {
+pub fn write_rows(rows: &dyn Rows, mut writer: impl Write) -> Result<()> {
+    for row in rows.iter_rows() {
         let fields: BTreeMap<_, _> = Column::iter_body_fields()
             .map(|column| {
                 (
@@ -50,18 +50,18 @@ pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {
 }
 
 /// Returns the total of each currency.
-pub fn compute_totals(rows: &[Row]) -> Totals {
+pub fn compute_totals(rows: &dyn Rows) -> Totals {
     let mut totals = Totals::default();
-    for row in rows {
+    for row in rows.iter_rows() {
         totals.add_transfer(row.unsigned.as_ref());
     }
     totals
 }
 
 /// Returns the key of every debtor in `rows`, or names the first row whose key is not available or not valid.
-pub fn collect_secret_keys(network: &Network, rows: &[Row]) -> Result<SecretKeys> {
+pub fn collect_secret_keys(network: &Network, rows: &dyn Rows) -> Result<SecretKeys> {
     let mut keys = SecretKeys::new();
-    for row in rows {
+    for row in rows.iter_rows() {
         let member = row.unsigned.as_ref().get_debtor_member();
         if let Entry::Vacant(entry) = keys.entry(member) {
             let key = find_valid_key(network, member)
@@ -94,7 +94,7 @@ fn find_valid_key(network: &Network, member: MemberId) -> Result<&SecretKey> {
 /// An error is [`OutcomeOpen`] unless the input is invalid, since an earlier run may have sent a row.
 pub async fn submit_rows(
     network: &Network,
-    rows: &[Row],
+    rows: &dyn Rows,
     batch_id: Option<&str>,
     writer: ResultWriter,
 ) -> Result<Summary> {
@@ -104,7 +104,7 @@ pub async fn submit_rows(
 /// Like [`submit_rows`], and submits one retry of each row that is refused as `limit_exceeded`.
 pub async fn retry_rows(
     network: &Network,
-    rows: &[Row],
+    rows: &dyn Rows,
     batch_id: Option<&str>,
     writer: ResultWriter,
 ) -> Result<Summary> {
@@ -114,41 +114,42 @@ pub async fn retry_rows(
 async fn send_rows(
     network: &Network,
     operation: Operation,
-    rows: &[Row],
+    rows: &dyn Rows,
     batch_id: Option<&str>,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
-    let (keys, now_ms, mut subjects) = (
+    let (keys, now_ms, mut indexes) = (
         collect_secret_keys(network, rows)?,
         get_unix_time_ms(),
         Vec::new(),
     );
-    for row in rows {
+    for (row, index) in rows.iter_rows().zip(0..) {
         let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) else {
-            subjects.push(Subject::Row(row));
+            indexes.push(index);
             continue;
         };
         let reason = format!(
             "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
         );
         writer.write_result(
-            Subject::Row(row),
+            Subject::Row(&row),
             RowResult::new(RowStatus::NotSent, reason),
         )?;
     }
     let batch = batch_id.map(|name| (name, rows));
+    let subjects = Subjects::Rows(rows, indexes);
     send_subjects(network, operation, &subjects, batch, &keys, writer).await
 }
 
 /// Cancels each of `rows` whose id is unused, and reports the others. See [`submit_rows`].
 pub async fn cancel_rows(
     network: &Network,
-    rows: &[Row],
+    rows: &dyn Rows,
     batch_id: Option<&str>,
     writer: ResultWriter,
 ) -> Result<Summary> {
     let keys = collect_secret_keys(network, rows)?;
-    let subjects = Vec::from_iter(rows.iter().map(Subject::Row));
+    let subjects = Subjects::from_rows(rows);
     let batch = batch_id.map(|name| (name, rows));
     send_subjects(network, Operation::Cancel, &subjects, batch, &keys, writer).await
 }
@@ -164,7 +165,7 @@ pub async fn cancel_id(
     send_subjects(
         network,
         Operation::Cancel,
-        &[Subject::Id(query)],
+        &Subjects::Id(query),
         None,
         &keys,
         writer,
@@ -189,8 +190,8 @@ pub async fn migrate_member(network: &Network, member: MemberId) -> Result<()> {
 async fn send_subjects(
     network: &Network,
     operation: Operation,
-    subjects: &[Subject<'_>],
-    batch: Option<(&str, &[Row])>,
+    subjects: &Subjects<'_>,
+    batch: Option<(&str, &dyn Rows)>,
     keys: &SecretKeys,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
@@ -201,7 +202,7 @@ async fn send_subjects(
     let client = network.start_client()?;
     let start_slot =
         (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
-    let permission = match batch.filter(|_| !subjects.is_empty()) {
+    let permission = match batch.filter(|_| subjects.get_count() > 0) {
         None => Permission::Sign,
         Some((name, rows)) => {
             let batch = Batch::new(
@@ -215,27 +216,26 @@ async fn send_subjects(
         }
     };
     let (has_timed_out, taken_count) = (Cell::new(false), Cell::new(0));
-    let payments = (subjects.iter().take_while(|_| !has_timed_out.get())).map(|subject| {
-        taken_count.update(|count| count + 1);
-        subject.to_payment()
-    });
+    let payments = (subjects
+        .iter_payments()
+        .take_while(|_| !has_timed_out.get()))
+    .inspect(|_| taken_count.update(|count| count + 1));
     let write_result = |index: usize, result: PaymentResult| {
         if matches!(result.error, Some(Error::Timeout { .. })) {
             has_timed_out.set(true);
         }
-        let (subject, was_submitted, configuration) = (
-            subjects[index],
-            result.was_submitted,
-            client.get_configuration(),
-        );
-        let mut result = RowResult::from_payment(subject, result, configuration.get_parameters());
-        if operation != Operation::Cancel
-            && result.status == RowStatus::Finalized
-            && (!was_submitted || result.slot <= Some(start_slot))
-        {
-            result.status = RowStatus::AlreadyFinalized;
-        }
-        writer.write_result(subject, result)
+        let (was_submitted, configuration) = (result.was_submitted, client.get_configuration());
+        subjects.visit_subject(index, |subject| {
+            let mut result =
+                RowResult::from_payment(subject, result, configuration.get_parameters());
+            if operation != Operation::Cancel
+                && result.status == RowStatus::Finalized
+                && (!was_submitted || result.slot <= Some(start_slot))
+            {
+                result.status = RowStatus::AlreadyFinalized;
+            }
+            writer.write_result(subject, result)
+        })
     };
     let get_key = |member| &keys[&member];
     match (permission, operation) {
@@ -253,11 +253,9 @@ async fn send_subjects(
         }
     }
     .with_context(|| OutcomeOpen("the submission is incomplete".into()))?;
-    for subject in &subjects[taken_count.get()..] {
-        writer.write_result(
-            *subject,
-            RowResult::new(RowStatus::NotSent, "an earlier row timed out"),
-        )?;
+    for index in taken_count.get()..subjects.get_count() {
+        let result = RowResult::new(RowStatus::NotSent, "an earlier row timed out");
+        subjects.visit_subject(index, |subject| writer.write_result(subject, result))?;
     }
     writer.finish(match operation {
         Operation::Submit | Operation::Retry => RowStatus::is_finalized,

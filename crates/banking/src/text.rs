@@ -13,6 +13,21 @@ pub(crate) fn normalize_line_endings(text: Cow<'_, str>) -> Cow<'_, str> {
     }
 }
 
+/// Like [`normalize_line_endings`], for the bytes of an encoding that extends ASCII.
+pub(crate) fn normalize_line_endings_in_place(bytes: &mut Vec<u8>) {
+    if !bytes.contains(&b'\r') {
+        return;
+    }
+    let mut previous = 0;
+    bytes.retain_mut(|byte| {
+        let is_kept = (std::mem::replace(&mut previous, *byte), *byte) != (b'\r', b'\n');
+        if *byte == b'\r' {
+            *byte = b'\n';
+        }
+        is_kept
+    });
+}
+
 /// Makes `text` safe as a CSV cell: an apostrophe precedes whatever a spreadsheet could evaluate, and
 /// control characters other than tab and line breaks become U+FFFD.
 ///

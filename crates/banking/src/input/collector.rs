@@ -1,23 +1,25 @@
 //! Validation of rows, shared by every file format.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use delmora_types::currency::{check_currency_code, get_decimal_count};
 use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKey};
 use uuid::Uuid;
 
+use super::SpooledFile;
 use super::column::{Column, TEXT_COLUMNS};
 use super::content_id::{ContentIds, ID_COLUMN_HINT, check_batch_name, check_content_text};
 use super::date::{compute_expiry_ms, parse_date};
 use super::options::InputOptions;
-use super::row::{Row, TransferFile};
+use super::row::{Row, Rows};
 use super::spreadsheet::{is_convertible, is_rewritable, is_scientific_notation};
 use crate::amount::{DecimalSeparator, parse_amount};
 use crate::error::UnknownMemberError;
 use crate::reference::{
     check_characters, derive_reference_id, is_integer, parse_lookup_reference, parse_reference,
 };
+use crate::spool::Spool;
 use crate::text::unescape_cell;
 use crate::time::TimeMs;
 
@@ -66,10 +68,10 @@ pub(super) struct RowCollector<'a> {
     /// The decimal separator that resolves amounts such as KWD `1.250`.
     inferred_separator: Option<DecimalSeparator>,
     needs_separator: bool,
-    rows: Vec<Row>,
+    rows: Spool<Row>,
     columns: BTreeSet<Column>,
     /// The second part of a key is the expiry in a comparison, and otherwise 0.
-    lines_by_key: HashMap<(TransferKey, u64), u64>,
+    lines_by_key: BTreeMap<(TransferKey, u64), u32>,
     content_ids: ContentIds,
     /// Whether the rows have ids, as the first row determines.
     has_ids: Option<bool>,
@@ -85,7 +87,7 @@ impl<'a> RowCollector<'a> {
         configuration: &'a Configuration,
         options: &'a InputOptions,
         read_rows: impl Fn(&mut Self) -> Result<()>,
-    ) -> Result<TransferFile> {
+    ) -> Result<SpooledFile> {
         let run_pass = |observed_separators, inferred_separator| {
             let mut collector = Self {
                 observed_separators,
@@ -125,9 +127,9 @@ impl<'a> RowCollector<'a> {
             observed_separators: None,
             inferred_separator: None,
             needs_separator: false,
-            rows: Vec::new(),
+            rows: Spool::default(),
             columns: BTreeSet::new(),
-            lines_by_key: HashMap::new(),
+            lines_by_key: BTreeMap::new(),
             content_ids: ContentIds::default(),
             has_ids: None,
             errors: Vec::new(),
@@ -167,13 +169,16 @@ impl<'a> RowCollector<'a> {
             0
         };
         let key = (unsigned.as_ref().get_key(), expiry_ms);
-        if let Some(other_line) = self.lines_by_key.insert(key, line) {
+        // Ids that derive from the content are distinct, and `MAX_FILE_BYTES` bounds the line.
+        if self.has_ids == Some(true)
+            && let Some(other_line) = self.lines_by_key.insert(key, line as u32)
+        {
             return Err(format!(
                 "id: {:?} repeats the id of line {other_line}",
                 fields.get_text(Column::Id)
             ));
         }
-        self.rows.push(Row {
+        self.rows.push_item(&Row {
             line,
             reference: fields.get_text(Column::Id).into(),
             date_ms,
@@ -191,7 +196,7 @@ impl<'a> RowCollector<'a> {
         }
     }
 
-    fn finish(self) -> Result<TransferFile> {
+    fn finish(self) -> Result<SpooledFile> {
         if self.error_count > 0 {
             let omission = if self.error_count > self.errors.len() {
                 format!(" (the first {} follow)", self.errors.len())
@@ -205,12 +210,14 @@ impl<'a> RowCollector<'a> {
             );
         }
         ensure!(
-            self.options.is_comparison || !self.rows.is_empty(),
+            self.options.is_comparison || self.rows.count_rows() > 0,
             "the file has no transfer rows"
         );
         if let Some(previous) = self.options.previous_date_ms.map(TimeMs) {
             ensure!(
-                self.rows.iter().any(|row| row.previous_date_ms.is_some()),
+                self.rows
+                    .iter_rows()
+                    .any(|row| row.previous_date_ms.is_some()),
                 "no row has --date or --previous-date {previous} in its date column; pass the date of the rows to renew as --previous-date"
             );
         }
@@ -223,7 +230,7 @@ impl<'a> RowCollector<'a> {
                 .map_err(|reason| anyhow!("--batch-id: {reason}"))?,
             _ => {}
         }
-        Ok(TransferFile {
+        Ok(SpooledFile {
             rows: self.rows,
             columns: self.columns,
         })

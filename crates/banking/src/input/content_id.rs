@@ -2,8 +2,8 @@
 //!
 //! The derivation is a stored format: changing it would pay old files again.
 
-use std::collections::HashMap;
-use std::hash::BuildHasher;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 
 use delmora_types::{Hash, TransferBody};
 
@@ -60,7 +60,8 @@ pub(super) fn check_content_text(text: &str) -> Result<(), String> {
 #[derive(Default)]
 pub(super) struct ContentIds {
     /// The number of rows with each content, their date, and a hash of their exact text.
-    occurrences: HashMap<Hash, (u64, Option<u64>, u64)>,
+    occurrences: BTreeMap<Hash, (u64, Option<u64>, u64)>,
+    hasher: RandomState,
 }
 
 impl ContentIds {
@@ -78,7 +79,7 @@ impl ContentIds {
             &body.creditor_account,
             &body.remittance,
         ];
-        let text_hash = self.occurrences.hasher().hash_one(texts);
+        let text_hash = self.hasher.hash_one(texts);
         let (occurrence_count, first_date_ms, first_text_hash) = self
             .occurrences
             .entry(content_hash)

@@ -1,8 +1,10 @@
 //! The validated rows of a transfer file.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::iter::once;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_client::{Payment, PaymentSubject};
 use delmora_types::api::Verdict;
 use delmora_types::{
@@ -11,9 +13,10 @@ use delmora_types::{
 };
 
 use super::column::Column;
+use crate::spool::Spool;
 
 /// One validated row.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Row {
     /// The line on which the row starts, from 1.
     pub line: u64,
@@ -91,11 +94,45 @@ pub(crate) fn iter_row_keys(key: TransferKey) -> impl Iterator<Item = TransferKe
     once(key).chain((key.get_kind() == IdKind::Reserved && retry_key != key).then_some(retry_key))
 }
 
+/// Rows in memory, or in a [`Spool`].
+pub trait Rows: Sync {
+    /// Returns the number of rows.
+    fn count_rows(&self) -> usize;
+
+    /// Returns the row at `index`.
+    fn get_row(&self, index: usize) -> Cow<'_, Row>;
+
+    /// Iterates over the rows in order.
+    fn iter_rows(&self) -> Box<dyn Iterator<Item = Cow<'_, Row>> + Send + '_> {
+        Box::new((0..self.count_rows()).map(|index| self.get_row(index)))
+    }
+}
+
+impl Rows for Spool<Row> {
+    fn count_rows(&self) -> usize {
+        self.count_items()
+    }
+
+    fn get_row(&self, index: usize) -> Cow<'_, Row> {
+        Cow::Owned(self.read_item(index))
+    }
+}
+
+impl<T: AsRef<[Row]> + Sync + ?Sized> Rows for T {
+    fn count_rows(&self) -> usize {
+        self.as_ref().len()
+    }
+
+    fn get_row(&self, index: usize) -> Cow<'_, Row> {
+        Cow::Borrowed(&self.as_ref()[index])
+    }
+}
+
 /// The validated contents of a file.
 #[derive(Clone, Debug)]
-pub struct TransferFile {
+pub struct TransferFile<R = Vec<Row>> {
     /// The rows in file order. Their keys are distinct, except in a comparison.
-    pub rows: Vec<Row>,
+    pub rows: R,
     /// The columns that the file has.
     pub columns: BTreeSet<Column>,
 }

@@ -22,8 +22,8 @@ use crate::output::sync_parent_directory;
 pub(crate) struct ReceiptAppender {
     file: File,
     path: PathBuf,
-    /// Each with its block's hash, since a body is paid again after an override has voided its block.
-    stored_body_hashes: HashSet<(Hash, Hash)>,
+    /// See [`compute_receipt_key`].
+    stored_body_hashes: HashSet<[u8; 16]>,
     /// The slots of the file's earlier receipts that have only `f + 1` signatures and no anchor.
     stored_unanchored_slots: HashSet<Slot>,
     /// The slots of this run's receipts whose stored proof may have only `f + 1` signatures.
@@ -148,11 +148,13 @@ impl ReceiptAppender {
     }
 }
 
-fn compute_receipt_key(transfer: &Transfer, receipt: &Receipt) -> (Hash, Hash) {
-    (
-        transfer.as_ref().compute_body_hash(),
-        receipt.certificate.block_hash,
-    )
+/// It covers the block's hash, since a body is paid again after an override has voided its block.
+fn compute_receipt_key(transfer: &Transfer, receipt: &Receipt) -> [u8; 16] {
+    let hash = Hash::compute(&[
+        &receipt.certificate.block_hash.0,
+        transfer.as_ref().get_body(),
+    ]);
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
 }
 
 /// A slot of protocol version 1 has no anchor, so only a later set's signatures replace those of an ended set.

@@ -9,12 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::error::{InvalidInput, OutcomeOpen, UnknownMemberError};
-use delmora_banking::input::{InputOptions, Row, TransferFile, compute_expiry_ms};
+use delmora_banking::input::{InputOptions, Row, Rows, SpooledFile, compute_expiry_ms};
 use delmora_banking::network::Network;
 use delmora_banking::receipt_file::anchor_receipts;
 use delmora_banking::reference::{parse_lookup_reference, parse_reference};
 use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
 use delmora_banking::row_result::{IdQuery, RowStatus};
+use delmora_banking::spool::Spool;
 use delmora_banking::time::TimeMs;
 use delmora_banking::{status, submit};
 use delmora_client::LookupKey;
@@ -176,7 +177,7 @@ fn mark_unknown_member(network: &Network, error: anyhow::Error) -> anyhow::Error
 /// A validated submission whose result files are open.
 struct Submission {
     network: Network,
-    rows: Vec<Row>,
+    rows: Spool<Row>,
     batch_id: Option<String>,
     writer: ResultWriter,
 }
@@ -201,14 +202,14 @@ async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Netwo
     if has_file && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
         print_diagnostic!("already_finalized rows were not paid again");
     }
-    let has_past_expiry = |row: &&Row| {
+    let has_past_expiry = |row: &Row| {
         row.previous_date_ms.is_some()
             && Some(row.unsigned.as_ref().get_expires_at_ms()) < row.date_ms
     };
     if summary
         .counts
         .contains_key(&RowStatus::Expired { is_final: false })
-        && let Some(row) = rows.iter().find(has_past_expiry)
+        && let Some(row) = rows.iter_rows().find(|row| has_past_expiry(row))
     {
         print_diagnostic!(
             "a row whose expires_at_ms precedes --date, as on line {}, is not renewed; to pay one that is expired, empty that value and {REPEAT_HINT}",
@@ -250,11 +251,12 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         ..common.input.into_options(&network)
     };
     let input = match &path {
-        Some(path) => TransferFile::read(path, &network.get_configuration(), &options)
-            .and_then(TransferFile::require_dates)
+        Some(path) => SpooledFile::read_spooled(path, &network.get_configuration(), &options)
+            .and_then(SpooledFile::require_dates)
             .map(|file| (file, REPEAT_HINT.to_owned())),
         None => single
             .build_file(&network.get_configuration(), &options)
+            .map(|(file, retry_hint)| (file.into(), retry_hint))
             .map_err(InvalidInput::mark_error),
     };
     let (file, retry_hint) = input.map_err(|error| match dry_run {
@@ -266,7 +268,7 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
     }
     let description = format!(
         "transfers: {}, total: {}",
-        file.rows.len(),
+        file.rows.count_rows(),
         submit::compute_totals(&file.rows)
     );
     if dry_run {
@@ -280,7 +282,7 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
             results: common.output,
             receipts: common.receipts,
         },
-        file.rows.len(),
+        file.rows.count_rows(),
     )?;
     print_diagnostic!("{description}; to retry safely, {retry_hint}");
     Ok(Some(Submission {
