@@ -11,7 +11,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 |---|---|---|---|---|
 | [KB14](kb14-lookup-of-old-receipts.md) | Slow disks: lookups fail, backlogs clear late | Partly fixed | 4 MiB of cache | Lookups are fixed. A longer wait for the previous proposal cleared no backlog |
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
-| [KB24](kb24-no-fault-margin.md) | A change leaves no fault margin | Partly fixed | That of KB285 | The version switch is fixed. Waiting for joining validators violated liveness in three tests |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
 | [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
@@ -50,6 +49,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB21](kb21-clock-step-at-restart.md) | A lasting clock step enters the chain | Fixed † | A clock step, or a boot after an hour, needs operators |
 | [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid revocation lists, readable keys, handshakes | Fixed | Every issuer needs a complete list |
 | [KB23](kb23-unsafe-settings.md) | Three operator mistakes | Fixed † | A duplicate key costs 30 s and a floor; a resumption needs a new key |
+| [KB24](kb24-no-fault-margin.md) | A change left no fault margin | Fixed in version 4 † | That of KB285; by default a new set waits while over half of its `f` are absent |
 | [KB25](kb25-held-transfers-unknown.md) | Held transfers were `unknown` | Fixed | A request during a state sync waits for a block |
 | [KB26](kb26-stale-index.md) | A stale index gives wrong outcomes | Fixed | An unchecked index is rebuilt |
 | [KB28](kb28-faults-of-protocol-version-2.md) | Faults of protocol version 2 | Gone with version 2 | None |
