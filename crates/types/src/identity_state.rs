@@ -223,17 +223,6 @@ impl IdentityState {
         }
     }
 
-    /// Records what a [`CoverageClaim`] must exclude, after `transfer` had `outcome` at `timestamp_ms`.
-    #[inline]
-    fn record_coverage(&mut self, transfer: TransferRef<'_>, outcome: Outcome, timestamp_ms: u64) {
-        if outcome == Outcome::Applied {
-            let covered_ms = timestamp_ms.saturating_add(CoverageClaim::MAX_LEAD_MS);
-            self.record_uncovered_use(transfer.get_key(), covered_ms);
-        } else if outcome.uses_id() {
-            self.record_uncovered_use(transfer.get_key(), 0);
-        }
-    }
-
     /// Adds a block's results, and returns its record of the permanent log. `index_updates` end with `extensions`.
     pub(crate) fn append_block(
         &mut self,
@@ -254,10 +243,16 @@ impl IdentityState {
                 self.get_member_mut(group[0].key.debtor_member).count += count as u64;
             }
         }
+        let timestamp_ms = block.get_header().timestamp_ms;
+        let covered_ms = timestamp_ms.saturating_add(CoverageClaim::MAX_LEAD_MS);
+        (insertions.iter()).for_each(|update| self.record_uncovered_use(update.key, covered_ms));
         let mut outcomes = outcomes.iter();
         for batch in block.get_batches() {
             for (transfer, outcome) in batch.iter().zip(&mut outcomes) {
                 self.record_migration(transfer, *outcome);
+                if *outcome != Outcome::Applied && outcome.uses_id() {
+                    self.record_uncovered_use(transfer.get_key(), 0);
+                }
             }
         }
         extensions

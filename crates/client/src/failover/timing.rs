@@ -62,6 +62,8 @@ pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 pub(super) const MAX_UNPROVED_PROGRESS: Duration = Duration::from_secs(2);
 /// The latency up to which a bank that fills its window blames no validator.
 pub(super) const MAX_BACKLOG_LATENCY: Duration = Duration::from_secs(4);
+/// How long a validator with a queue may block transfers, before a standby with a larger window is tried.
+pub(super) const MAX_BLOCKED_TIME: Duration = Duration::from_secs(8);
 /// How much later than the active validator another one may notice the same halt.
 pub(super) const IMPAIRMENT_SKEW: Duration = Duration::from_millis(100);
 

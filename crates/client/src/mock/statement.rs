@@ -8,7 +8,7 @@ use delmora_types::api::{
 };
 use delmora_types::{
     Assertion, BodyLocation, CoverageCertificate, CoverageClaim, MemberId, Signature, Slot,
-    SlotSummary, StatementHead, build_attestation_message,
+    StatementHead, build_attestation_message,
 };
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
@@ -44,16 +44,18 @@ impl Validator {
         let covered_ms = state
             .get_absence_rules()?
             .find_first_covered_ms(MemberId(0))?;
-        let read_summary =
-            |slot| (self.chain.get_block(slot).as_ref().map(SlotSummary::from)).ok_or(());
+        let read_slot = |slot| {
+            let finalized = self.chain.get_block(slot).ok_or(())?;
+            Ok::<_, ()>((finalized.link, finalized.block.get_header().timestamp_ms))
+        };
         let mut claim = CoverageClaim {
             member: MemberId(0),
             first_id_ms: first_id_ms.max(covered_ms),
             after_slot: Slot(after),
             last_slot: Slot(to),
-            chain_hash: read_summary(Slot(to)).ok()?.link.chain_hash,
+            chain_hash: read_slot(Slot(to)).ok()?.0.chain_hash,
         };
-        if claim.check_chain(&keys.genesis, &state, read_summary) != Ok(true) {
+        if claim.check_chain(&keys.genesis, &state, read_slot) != Ok(true) {
             return None;
         }
         let signer_count = match behavior {

@@ -25,7 +25,7 @@ fn check_random_chain(seed: u64, has_switch: bool) -> (usize, usize) {
         ..build_parameters()
     };
     let mut chain = Chain::from_parameters(4 - u32::from(has_switch), parameters);
-    let (mut uses, mut summaries, mut counts) = (Vec::<IdUse>::new(), Vec::new(), (0, 0));
+    let (mut uses, mut slots, mut counts) = (Vec::<IdUse>::new(), Vec::new(), (0, 0));
     let mut imports = Vec::new();
     for step in 0..120 {
         let (time_ms, mut bodies) = (chain.get_time_ms(), Vec::new());
@@ -71,7 +71,7 @@ fn check_random_chain(seed: u64, has_switch: bool) -> (usize, usize) {
                 imports.push(build_import(&bodies[0], slot));
             }
         }
-        summaries.push(SlotSummary::from(&finalized));
+        slots.push((finalized.link, finalized.block.get_header().timestamp_ms));
         for _ in 0..40 {
             let claim = CoverageClaim {
                 member: MEMBER,
@@ -85,8 +85,8 @@ fn check_random_chain(seed: u64, has_switch: bool) -> (usize, usize) {
                 .filter(|id_use| id_use.id_ms >= claim.first_id_ms))
             .all(|id_use| id_use.is_listed && id_use.slot > claim.after_slot);
             let check_claim = |claim: CoverageClaim| {
-                let read_summary = |slot: Slot| Ok::<_, ()>(summaries[slot.0 as usize - 1].clone());
-                claim.check_chain(&chain.network.genesis, &chain.ledger.state, read_summary)
+                let read_slot = |slot: Slot| Ok::<_, ()>(slots[slot.0 as usize - 1]);
+                claim.check_chain(&chain.network.genesis, &chain.ledger.state, read_slot)
                     == Ok(true)
             };
             assert!(is_true || !check_claim(claim), "seed {seed}: {claim:?}");

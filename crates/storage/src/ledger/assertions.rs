@@ -1,19 +1,39 @@
 //! Checks of the assertions that peers ask this validator to attest (R9).
 
 use delmora_types::mutation::WindowMutation;
-use delmora_types::{AbsenceClaim, AbsenceRules, Assertion, IndexEntry, Slot};
+use delmora_types::{AbsenceClaim, AbsenceRules, Assertion, ChainLink, IndexEntry, Slot};
 
 use super::LedgerReader;
 use crate::{HistoryAnswer, Result};
 
+/// The coverage claims of a backlog name the same slots, each of which would cost a disk read.
+const MAX_CACHED_SLOT_COUNT: usize = 1024;
+
 impl LedgerReader {
+    /// Returns the link and the timestamp of `slot`.
+    fn read_slot_time(&self, slot: Slot) -> Result<(ChainLink, u64)> {
+        if let Some(cached) = self.0.slot_times.lock().get(&slot) {
+            return Ok(*cached);
+        }
+        let summary = self.read_summary(slot)?;
+        let (item, mut cache) = (
+            (summary.link, summary.header.timestamp_ms),
+            self.0.slot_times.lock(),
+        );
+        cache.insert(slot, item);
+        if cache.len() > MAX_CACHED_SLOT_COUNT {
+            cache.pop_first();
+        }
+        Ok(item)
+    }
+
     /// Returns whether the finalized chain shows that `assertion` holds.
     pub fn check_assertion(&self, assertion: &Assertion) -> Result<bool> {
         match assertion {
             Assertion::Absences(claims) => self.check_absences(claims),
             Assertion::Coverage(claim) => {
                 claim.check_chain(&self.0.genesis, &self.get_state(), |slot| {
-                    self.read_summary(slot)
+                    self.read_slot_time(slot)
                 })
             }
             Assertion::Outcomes { slot, .. } if *slot > self.get_last_slot() => Ok(false),

@@ -91,6 +91,7 @@ impl Ledger {
                 unsynced_blocks: VecDeque::new(),
             }),
             sync_error: Mutex::default(),
+            slot_times: Mutex::default(),
             proofs: ProofStore::load(root).discard_foreign_proofs(genesis),
             archive,
             options,

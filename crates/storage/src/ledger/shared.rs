@@ -1,6 +1,6 @@
 //! The state that the ledger's writer, readers and background tasks share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use delmora_types::{ChainLink, ChainState, FinalizedBlock, Genesis, Hash, Slot};
@@ -49,6 +49,8 @@ pub(super) struct Shared {
     pub options: LedgerOptions,
     pub proofs: ProofStore,
     pub genesis: Genesis,
+    /// The links and timestamps of the latest slots that assertions have named.
+    pub slot_times: Mutex<BTreeMap<Slot, (ChainLink, u64)>>,
     /// Last, so that the lock is released after the index has closed.
     pub data_directory: DataDirectory,
 }

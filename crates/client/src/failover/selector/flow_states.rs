@@ -8,7 +8,7 @@ use delmora_types::api::FlowState;
 use super::{FailureKind, Selector};
 use crate::failover::message::{EndpointIndex, Time};
 use crate::failover::outbox::Outbox;
-use crate::failover::timing::{MAX_UNPROVED_PROGRESS, RECOVERY_PROBE_INTERVAL};
+use crate::failover::timing::{MAX_BLOCKED_TIME, MAX_UNPROVED_PROGRESS, RECOVERY_PROBE_INTERVAL};
 use crate::failover::window::get_window_bytes;
 
 /// A validator whose window limits the bank is left for a standby whose window is this many times larger.
@@ -50,14 +50,19 @@ impl Selector {
     }
 
     /// Returns a standby with a far larger window, once the active validator's has blocked transfers
-    /// for several slots. Its receipts do not show a validator that states too small a window.
+    /// for long. Its receipts do not show a validator that states too small a window.
     pub fn find_larger_window(
         &mut self,
         blocked_since: Option<Time>,
         outbox: &mut Outbox,
     ) -> Option<EndpointIndex> {
         let (now, timeout) = (outbox.now, self.timing.get_late_threshold());
-        let due_at = (blocked_since? + 2 * timeout).max(self.move_backoff.ends_at);
+        // A correct validator cuts the window only while the bank's transfers queue there.
+        let blocked_time = match self.latency.max(self.route.last_latency) < timeout {
+            true => 2 * timeout,
+            false => MAX_BLOCKED_TIME,
+        };
+        let due_at = (blocked_since? + blocked_time).max(self.move_backoff.ends_at);
         if !outbox.poll_timer(due_at - timeout) || self.is_chain_backlogged(now) {
             return None;
         }
