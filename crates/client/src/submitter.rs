@@ -227,9 +227,23 @@ impl Submitter {
                 byte_count => self.shared.add_unsent_bytes(byte_count),
             }
             let active = self.failover.get_active_endpoint();
-            self.pool.active_endpoint.store(active, Relaxed);
+            let previous = self.pool.active_endpoint.swap(active, Relaxed);
+            if previous != active {
+                let [from, to] =
+                    [previous, active].map(|index| self.pool.connections[index].validator.0);
+                tracing::debug!(
+                    member = self.get_member_number(),
+                    from,
+                    to,
+                    "submissions move"
+                );
+            }
             *self.shared.statistics.lock() = (active, self.failover.get_counters());
         }
+    }
+
+    fn get_member_number(&self) -> Option<u32> {
+        self.member.map(|member| member.0)
     }
 
     fn add_entry(&mut self, entry: Entry) {
@@ -390,6 +404,16 @@ impl Submitter {
                 )
             }),
         };
+        tracing::trace!(
+            member = self.get_member_number(),
+            id = id.0,
+            validator = self.pool.connections[endpoint].validator.0,
+            request = match &request {
+                Request::Submit(ids) => format!("{} transfers from {}", ids.len(), ids[0].0),
+                other => format!("{other:?}"),
+            },
+            "request starts"
+        );
         self.requests.insert(id, (endpoint, request, task));
     }
 
@@ -411,6 +435,16 @@ impl Submitter {
                 (Err(error.classify_failure()), Vec::new())
             }
         };
+        tracing::trace!(
+            member = self.get_member_number(),
+            id = id.0,
+            response = match &response {
+                Ok(Response::Submit { answers, .. }) =>
+                    format!("{:?} to {:?}", answers.first(), answers.last()),
+                other => format!("{other:?}"),
+            },
+            "request ends"
+        );
         if let (Request::Submit(ids), Ok(Response::Submit { answers, .. })) =
             (request, &mut response)
         {

@@ -95,11 +95,6 @@ pub(super) struct Backlog {
     pub window: Window,
 }
 
-fn round_up(time: Time, interval: Duration) -> Time {
-    let excess_ns = time.as_nanos() % interval.as_nanos();
-    time.saturating_add(interval - Duration::from_nanos(excess_ns as u64))
-}
-
 impl Backlog {
     pub fn new(timing: Timing) -> Self {
         Self {
@@ -128,8 +123,8 @@ impl Backlog {
             Entry {
                 byte_size,
                 submitted_at,
-                // Transfers that expire in the same slot share their requests.
-                deadline: round_up(deadline, self.timing.slot_interval),
+                // Transfers that expire in the same second share their requests.
+                deadline: Time::from_secs(deadline.as_secs().saturating_add(1)),
                 waiting_since: None,
                 ends_request: false,
                 resubmission_count: 0,

@@ -58,7 +58,9 @@ impl Selector {
     ) -> Option<EndpointIndex> {
         let (now, timeout) = (outbox.now, self.timing.get_late_threshold());
         // A correct validator cuts the window only while the bank's transfers queue there.
-        let blocked_time = match self.latency.max(self.route.last_latency) < timeout {
+        // The latency of a blocked transfer includes a slot in the client's own queue.
+        let latency = self.latency.max(self.route.last_latency);
+        let blocked_time = match latency < timeout + self.timing.slot_interval {
             true => 2 * timeout,
             false => MAX_BLOCKED_TIME,
         };
