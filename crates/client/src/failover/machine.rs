@@ -13,7 +13,9 @@ use super::message::{
 use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
-use super::timing::{MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing};
+use super::timing::{
+    EARLY_SEND_INTERVAL, MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing,
+};
 
 /// Settings of a [`Failover`].
 #[derive(Clone, Debug)]
@@ -38,6 +40,8 @@ pub struct Failover {
     schedule: SendSchedule,
     outbox: Outbox,
     linger_until: Time,
+    /// When a request last emptied the queue.
+    emptied_at: Time,
     /// No request is sent before its end, because the validator has refused transfers.
     overload_backoff: Backoff,
     /// The expired polls that are sent again at the next poll, without the transfers that end until then.
@@ -61,6 +65,7 @@ impl Failover {
             schedule: SendSchedule::new(config.slot_interval),
             outbox: Outbox::default(),
             linger_until: Time::ZERO,
+            emptied_at: Time::ZERO,
             overload_backoff: RETRY_BACKOFF,
             expired_polls: Vec::new(),
             max_faults: 0,
@@ -473,7 +478,7 @@ impl Failover {
             .filter(|_| !self.selector.is_active_failed())?;
         let send_at = match self.schedule.find_send_time(submitted_at) {
             Some(send_at) if self.backlog.queue.timely_bytes >= Self::FULL_REQUEST_BYTES => {
-                send_at.min(self.linger_until)
+                send_at.min(self.linger_until.max(self.emptied_at + EARLY_SEND_INTERVAL))
             }
             Some(send_at) => send_at,
             None => self.linger_until,
@@ -528,6 +533,7 @@ impl Failover {
             self.selector
                 .expect_seal(seal_at.unwrap_or(now + slot_interval));
             if self.get_queued_bytes() == 0 && self.backlog.find_sendable_time().is_none() {
+                self.emptied_at = now;
                 self.linger_until = now + self.timing.get_linger(self.get_longest_wait());
             }
         }

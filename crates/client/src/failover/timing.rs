@@ -12,6 +12,9 @@ pub const PROOF_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bound to which timeouts grow on a slow link.
 pub(crate) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(64);
+/// The time between the requests of a large bank that do not wait for a seal. A request costs a
+/// validator as much CPU time as 40 bundled transfers.
+pub(super) const EARLY_SEND_INTERVAL: Duration = Duration::from_millis(25);
 /// The delay before a transfer that a response left unresolved is sent again.
 pub(super) const REPOLL_DELAY: Duration = Duration::from_millis(100);
 /// The longest `Retry-After` that is obeyed. Beside a stated window it is ignored.
