@@ -6,7 +6,8 @@ use delmora_types::{FinalizedBlock, Slot};
 
 use super::layout::Version;
 use super::segment::Segment;
-use super::table::SlotTable;
+use super::table::{SlotTable, StoredTable, get_table_bytes};
+use super::upload_check::UploadCheck;
 use super::{Archive, Source, Tier};
 use crate::cold_store::ObjectConflict;
 use crate::{ColdStore, OpenMode, Result, StorageError};
@@ -99,23 +100,8 @@ impl Archive {
         let (reader, layout) = (&self.reader, &self.reader.layout);
         let (version, table) = if let Some(table) = self.find_redundant_file(store, number)? {
             (Version::Two, table)
-        } else if let Some((version, table)) = self.prepare_upload(number)? {
-            let name = layout.format_name(version, number);
-            let file = reader.directory.open_file(&name, OpenMode::Read)?;
-            store
-                .upload_file(&name, &file)
-                .inspect_err(|_| reader.invalidate_cold_tables(number))?;
-            // The sector may have failed since the file was verified.
-            if file.has_bad_sector() {
-                let object =
-                    Segment::open(Source::Cold(store.clone(), name), layout, version, number)?;
-                let slots = layout.iter_slots(number, self.get_last_slot());
-                if !list_unreadable_slots(object.as_ref(), slots)?.is_empty() {
-                    reader.invalidate_cold_tables(number);
-                    return Ok(false);
-                }
-            }
-            (version, table)
+        } else if let Some(uploaded) = self.upload_segment(store, number)? {
+            uploaded
         } else {
             return Ok(false);
         };
@@ -212,22 +198,57 @@ impl Archive {
         Ok(Some(file.get_table().clone()))
     }
 
-    /// Returns the version and the table of a local file that holds all of segment `number` intact.
-    /// If one exists nothing is written, so a full disk can be freed.
-    fn prepare_upload(&self, number: u64) -> Result<Option<(Version, SlotTable)>> {
+    /// Uploads a local file that holds all of segment `number` intact, and returns its version and table.
+    /// If one exists nothing is written locally, so a full disk can be freed.
+    fn upload_segment(
+        &self,
+        store: &ColdStore,
+        number: u64,
+    ) -> Result<Option<(Version, SlotTable)>> {
         for version in self.reader.iter_versions(number) {
-            let slots = self.reader.layout.iter_slots(number, self.get_last_slot());
-            if let Some(segment) = self.reader.open_local(version, number)?
-                && !segment.has_outdated_table()
-                && self.reader.is_in_chain(&segment)?
-                && list_unreadable_slots(Some(&segment), slots)?.is_empty()
-            {
-                return Ok(Some((version, segment.get_table().clone())));
+            if let Some(table) = self.upload_intact_file(store, version, number)? {
+                return Ok(Some((version, table)));
             }
         }
-        Ok(self
-            .rebuild_local_segment(number)?
-            .map(|table| (Version::Two, table)))
+        if self.rebuild_local_segment(number)?.is_none() {
+            return Ok(None);
+        }
+        let table = self.upload_intact_file(store, Version::Two, number)?;
+        Ok(table.map(|table| (Version::Two, table)))
+    }
+
+    /// Returns `None`, and leaves the store unchanged, unless the uploaded bytes hold both tables and every block.
+    fn upload_intact_file(
+        &self,
+        store: &ColdStore,
+        version: Version,
+        number: u64,
+    ) -> Result<Option<SlotTable>> {
+        let (reader, layout) = (&self.reader, &self.reader.layout);
+        let Some(segment) = reader.open_local(version, number)? else {
+            return Ok(None);
+        };
+        if segment.has_outdated_table() || !reader.is_in_chain(&segment)? {
+            return Ok(None);
+        }
+        let name = layout.format_name(version, number);
+        let file = reader.directory.open_file(&name, OpenMode::Read)?;
+        let length = file.read_length()?;
+        let extents = segment.list_extents(layout.iter_slots(number, self.get_last_slot()))?;
+        let Some(mut check) = extents.and_then(|extents| UploadCheck::new(extents, length)) else {
+            return Ok(None);
+        };
+        let has_tables = |part: &[u8]| {
+            let bytes = &part[..part.len().min(2 * get_table_bytes(layout, version))];
+            StoredTable::decode(layout, version, &name, bytes).is_some_and(|stored| {
+                stored.outdated_copy.is_none() && stored.table == *segment.get_table()
+            })
+        };
+        let is_intact =
+            |offset, part: &[u8]| Ok((offset > 0 || has_tables(part)) && check.check_part(part));
+        let is_uploaded = (store.upload_verified(&name, &file, is_intact))
+            .inspect_err(|_| reader.invalidate_cold_tables(number))?;
+        Ok(is_uploaded.then(|| segment.get_table().clone()))
     }
 
     pub(super) fn raise_last_cold_slot(&self, slot: Slot) {

@@ -18,6 +18,7 @@ mod staging;
 mod status;
 mod table;
 mod unreadable;
+mod upload_check;
 mod verification;
 mod version_1;
 mod version_1_chain;

@@ -38,7 +38,8 @@ impl Archive {
             group_bytes *= u64::from(group_bytes < MAX_GROUP_BYTES);
             group_bytes > 0
         };
-        for spans in merge_ranges(ranges.to_vec(), max_gap_bytes).chunk_by(is_same_group) {
+        for spans in merge_ranges(ranges.to_vec(), max_gap_bytes, u64::MAX).chunk_by(is_same_group)
+        {
             for (span, bytes) in spans.iter().zip(self.read_spans(&source, spans)?) {
                 while let Some((offset, destination)) = copies.next_if(|copy| copy.0 < span.1) {
                     let start = (offset - span.0) as usize;

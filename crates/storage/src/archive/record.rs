@@ -15,6 +15,9 @@ use super::table::TableEntry;
 /// Extents that are at most this far apart share one read.
 const MAX_READ_GAP_BYTES: u64 = 512 << 10;
 
+/// The allocator reuses no buffer of 8 MiB or more, so each page of a larger read would fault.
+const MAX_READ_BYTES: u64 = 4 << 20;
+
 const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 
 /// The offset in the segment of the transfers of each batch of one block.
@@ -69,11 +72,16 @@ pub(super) fn append_record(
     (entry, body)
 }
 
-/// Sorts `ranges` of start and end offsets, and joins those at most `max_gap_bytes` apart.
-pub(super) fn merge_ranges(mut ranges: Vec<(u64, u64)>, max_gap_bytes: u64) -> Vec<(u64, u64)> {
+/// Sorts `ranges` of start and end offsets, and joins those at most `max_gap_bytes` apart, up to `max_bytes`.
+pub(super) fn merge_ranges(
+    mut ranges: Vec<(u64, u64)>,
+    max_gap_bytes: u64,
+    max_bytes: u64,
+) -> Vec<(u64, u64)> {
     ranges.sort_unstable();
-    ranges.dedup_by(|(offset, end_offset), (_, merged_end_offset)| {
-        let is_near = offset.saturating_sub(*merged_end_offset) <= max_gap_bytes;
+    ranges.dedup_by(|(offset, end_offset), (merged_offset, merged_end_offset)| {
+        let is_near = offset.saturating_sub(*merged_end_offset) <= max_gap_bytes
+            && *end_offset - *merged_offset <= max_bytes;
         if is_near {
             *merged_end_offset = (*merged_end_offset).max(*end_offset);
         }
@@ -112,15 +120,18 @@ impl Body {
         self.parts.iter().map(locate_part).collect()
     }
 
+    pub fn iter_staged_extents(&self) -> impl Iterator<Item = Extent> {
+        self.parts.iter().filter_map(|part| match part {
+            Part::Staged(extent) => Some(*extent),
+            Part::Inline(_) => None,
+        })
+    }
+
     /// Returns the start and end offsets of the reads that cover all staged parts.
     pub fn merge_extents(&self) -> Vec<(u64, u64)> {
-        let ranges = (self.parts.iter())
-            .filter_map(|part| match part {
-                Part::Staged(extent) => Some((extent.offset, extent.get_end_offset())),
-                Part::Inline(_) => None,
-            })
-            .collect();
-        merge_ranges(ranges, MAX_READ_GAP_BYTES)
+        let ranges =
+            (self.iter_staged_extents()).map(|extent| (extent.offset, extent.get_end_offset()));
+        merge_ranges(ranges.collect(), MAX_READ_GAP_BYTES, MAX_READ_BYTES)
     }
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use delmora_types::api::BlockSummary;
 use delmora_types::{FinalizedBlock, Slot};
 
+use super::extent::Extent;
 use super::layout::{Layout, Version};
 use super::record::{Body, Record, SlotSummary};
 use super::table::{SlotTable, StoredTable, TableEntry, get_table_bytes};
@@ -122,6 +123,22 @@ impl Segment {
             .source
             .read_range(entry.body.offset, entry.summary.get_end_offset())?;
         Ok(decode_record(entry, &bytes).map(|(summary, body)| (summary, body, entry.body.offset)))
+    }
+
+    /// Returns every extent of `slots`. It reads no staged batch.
+    pub fn list_extents(&self, slots: impl Iterator<Item = Slot>) -> Result<Option<Vec<Extent>>> {
+        let mut extents = Vec::new();
+        for slot in slots {
+            let Some((_, body, _)) = self.read_body(slot)? else {
+                return Ok(None);
+            };
+            let entry = &self.get_table().entries[&slot];
+            extents.extend(
+                body.iter_staged_extents()
+                    .chain([entry.body, entry.summary]),
+            );
+        }
+        Ok(Some(extents))
     }
 
     /// Reads no staged batch, and decodes no batch.

@@ -46,10 +46,8 @@ impl ColdStoreConfig {
     pub(super) fn build_client(&self) -> Result<(Arc<dyn ObjectStore>, ObjectPath)> {
         let prefix = ObjectPath::from_url_path(self.url.path()).map_err(build_error)?;
         let client: Arc<dyn ObjectStore> = match (self.url.scheme(), self.url.host_str()) {
-            // Without `with_fsync`, a power loss could drop an upload whose local copy is removed.
-            ("file", None) if self.options.is_empty() => {
-                Arc::new(LocalFileSystem::new().with_fsync(true))
-            }
+            // It only removes objects; see `DirectoryUpload`.
+            ("file", None) if self.options.is_empty() => Arc::new(LocalFileSystem::new()),
             ("file", None) => return Err(build_error("options apply only to an s3:// url")),
             ("s3", Some(bucket)) => {
                 let retry = RetryConfig {
@@ -78,21 +76,5 @@ impl ColdStoreConfig {
             }
         };
         Ok((client, prefix))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn directory_client_fsyncs_its_uploads() {
-        let config = ColdStoreConfig {
-            url: "file:///directory".parse().unwrap(),
-            local_budget_bytes: 0,
-            options: Default::default(),
-        };
-        let (client, _) = config.build_client().unwrap();
-        assert!(format!("{client:?}").contains("fsync: true"));
     }
 }

@@ -3,10 +3,9 @@
 use bytes::Bytes;
 
 use super::backend::read_object_file;
+use super::directory_upload::DirectoryUpload;
 use super::{Backend, build_error};
 use crate::{File, MemoryFileSystem, OpenMode, Result};
-
-const UPLOAD_NAME: &str = "upload.tmp";
 
 pub(super) struct MemoryBackend(pub MemoryFileSystem);
 
@@ -39,17 +38,12 @@ impl Backend for MemoryBackend {
         name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
     ) -> Result<()> {
-        let (root, content) = (
-            self.0.get_root(),
-            parts.collect::<Result<Vec<_>>>()?.concat(),
-        );
+        let content = parts.collect::<Result<Vec<_>>>()?.concat();
         let write_file = || {
-            let file = root.create_file(UPLOAD_NAME)?;
-            file.write_at(0, &content)?;
-            file.set_length(content.len() as u64)?;
-            file.sync_data()?;
-            root.rename_file(UPLOAD_NAME, &get_file_name(name))?;
-            root.sync_entries()
+            let upload = DirectoryUpload::start_upload(&self.0.get_root(), &get_file_name(name))?;
+            upload.write_part(0, &content)?;
+            upload.sync_content(content.len() as u64)?;
+            upload.complete_upload()
         };
         write_file().map_err(build_error)
     }

@@ -2,6 +2,7 @@
 
 mod backend;
 mod config;
+mod directory_upload;
 #[cfg(feature = "memory-file-system")]
 mod memory_backend;
 mod object_backend;
@@ -16,14 +17,19 @@ use bytes::Bytes;
 pub use config::ColdStoreConfig;
 use object_backend::ObjectBackend;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::data_directory::Identity;
 use crate::error::WithPath;
 use crate::operation_tracker::OperationTracker;
 use crate::{File, Result, StorageError};
 
-/// Size of one upload part; S3 requires at least 5 MiB.
-pub(crate) const PART_BYTES: usize = 8 << 20;
+/// Size of one upload part: the least that S3 accepts. The allocator reuses no buffer of 8 MiB or more.
+const PART_BYTES: usize = 5 << 20;
+/// The parts that are written or read back at once. One request at a time would not carry the peak.
+const CONCURRENT_PART_COUNT: usize = 3;
+/// Those parts, and the one that is being read.
+pub(crate) const MAX_UPLOAD_BYTES: usize = (CONCURRENT_PART_COUNT + 1) * PART_BYTES;
 const HUNG_REQUEST_THRESHOLD: Duration = Duration::from_secs(20);
 
 /// The health of a [`ColdStore`]. Counts start with the process.
@@ -147,15 +153,41 @@ impl ColdStore {
         self.record_result(self.backend.read_ranges(starts, length))
     }
 
+    /// Like [`Self::upload_verified`], for a file without checksums that the caller can check: a second
+    /// read must return the same bytes.
+    pub fn upload_file(&self, name: &str, file: &File) -> Result<()> {
+        let length = file.read_length()?;
+        let is_repeatable = |offset, part: &[u8]| Ok(read_part(file, offset, length)? == part);
+        if self.upload_verified(name, file, is_repeatable)? {
+            return Ok(());
+        }
+        Err(io::Error::other("two reads of the file differ")).with_path(file.get_path())
+    }
+
     /// Atomically and durably creates or replaces the object `name` with the content of `file`.
     /// Then reads it back and requires the same bytes. A bad sector that [`File::read_confirmed`]
     /// confirms is uploaded as zeros, because it may be unused; the caller's checksums decide that.
-    pub fn upload_file(&self, name: &str, file: &File) -> Result<()> {
+    ///
+    /// If `is_intact` rejects the offset and bytes of a part, the object is unchanged and the result is `false`.
+    pub(crate) fn upload_verified(
+        &self,
+        name: &str,
+        file: &File,
+        is_intact: impl FnMut(u64, &[u8]) -> Result<bool>,
+    ) -> Result<bool> {
         let length = file.read_length()?;
-        let result = self.record_result(self.write_and_compare(name, file, length));
+        let Some(result) = self
+            .write_and_compare(name, file, length, is_intact)
+            .transpose()
+        else {
+            return Ok(false);
+        };
+        let result = self.record_result(result);
         let mut statistics = self.statistics.lock();
         statistics.upload_error = result.as_ref().err().map(StorageError::to_string);
-        result.map(|()| statistics.uploaded_bytes += length)
+        result
+            .map(|()| statistics.uploaded_bytes += length)
+            .map(|()| true)
     }
 
     /// Removes the object `name` if it exists.
@@ -178,21 +210,43 @@ impl ColdStore {
         self.backend.cancel_requests();
     }
 
-    fn write_and_compare(&self, name: &str, file: &File, length: u64) -> Result<()> {
-        let offsets = (0..length).step_by(PART_BYTES);
-        let mut parts = offsets
-            .clone()
-            .map(|offset| read_part(file, offset, length));
-        self.backend.write_object(name, &mut parts)?;
-        for offset in offsets {
-            let expected = read_part(file, offset, length)?;
-            if self.backend.read_range(name, offset, expected.len())? != expected {
-                return Err(build_error(format!(
-                    "object {name} differs from the uploaded file after offset {offset}"
-                )));
+    /// Returns `None` if `is_intact` rejects a part.
+    fn write_and_compare(
+        &self,
+        name: &str,
+        file: &File,
+        length: u64,
+        mut is_intact: impl FnMut(u64, &[u8]) -> Result<bool>,
+    ) -> Result<Option<()>> {
+        let (mut checksums, mut is_rejected) = (Vec::new(), false);
+        let mut parts = (0..length).step_by(PART_BYTES).map(|offset| {
+            let part = read_part(file, offset, length)?;
+            is_rejected = !is_intact(offset, &part)?;
+            checksums.push((offset, xxh3_128(&part)));
+            (!is_rejected)
+                .then_some(part)
+                .ok_or_else(|| build_error("the file is damaged"))
+        });
+        match self.backend.write_object(name, &mut parts) {
+            Err(_) if is_rejected => return Ok(None),
+            result => result?,
+        }
+        for expected in checksums.chunks(CONCURRENT_PART_COUNT) {
+            let starts = Vec::from_iter(
+                expected
+                    .iter()
+                    .map(|(offset, _)| (name.to_owned(), *offset)),
+            );
+            let parts = (self.backend).read_ranges(&starts, PART_BYTES.min(length as usize))?;
+            for (&(offset, checksum), part) in expected.iter().zip(parts) {
+                if xxh3_128(&part) != checksum {
+                    return Err(build_error(format!(
+                        "object {name} differs from the uploaded file after offset {offset}"
+                    )));
+                }
             }
         }
-        Ok(())
+        Ok(Some(()))
     }
 
     fn record_result<T>(&self, result: Result<T>) -> Result<T> {

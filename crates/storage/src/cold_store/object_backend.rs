@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{TryFutureExt, try_join_all};
 use object_store::path::Path as ObjectPath;
-use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::backend::read_object_file;
+use super::directory_upload::DirectoryUpload;
 use super::s3_settings::find_proxy_address;
-use super::{Backend, ColdStoreConfig, build_error};
+use super::{Backend, CONCURRENT_PART_COUNT, ColdStoreConfig, build_error};
 use crate::data_directory::Identity;
 use crate::operation_tracker::OperationTracker;
 use crate::{Directory, DiskFileSystem, File, OpenMode, Result};
@@ -25,7 +27,8 @@ const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest delay of a shutdown by the abort of an upload.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 
-type SharedUpload = Arc<tokio::sync::Mutex<Box<dyn MultipartUpload>>>;
+/// A read of a directory with at least this length bypasses the page cache.
+const MIN_DIRECT_READ_BYTES: usize = 1 << 20;
 
 pub(super) struct ObjectBackend {
     client: Arc<dyn ObjectStore>,
@@ -51,7 +54,7 @@ impl ObjectBackend {
         let (client, prefix) = config.build_client()?;
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
-            .max_blocking_threads(4)
+            .max_blocking_threads(4 + CONCURRENT_PART_COUNT)
             .thread_name("cold-store-io")
             // At a thread limit no blocking thread can start, so the first starts now and none exits.
             .thread_keep_alive(Duration::MAX)
@@ -93,6 +96,10 @@ impl ObjectBackend {
         length: usize,
         read_file: fn(&File, u64, usize) -> Result<Bytes>,
     ) -> Result<Vec<Bytes>> {
+        let mode = match length {
+            MIN_DIRECT_READ_BYTES.. => OpenMode::Read,
+            _ => OpenMode::ReadCached,
+        };
         let requests = starts.iter().cloned().map(|(name, offset)| {
             let (client, path) = (self.client.clone(), self.get_object_path(&name));
             let directory = self.get_object_directory();
@@ -101,12 +108,10 @@ impl ObjectBackend {
                     let result = get_range(client, path, offset..offset + length as u64).await;
                     return result.map_err(|error| error.to_string());
                 };
-                run_blocking(
-                    move || match directory.find_file(&name, OpenMode::ReadCached)? {
-                        Some(file) => read_file(&file, offset, length),
-                        None => Ok(Bytes::new()),
-                    },
-                )
+                run_blocking(move || match directory.find_file(&name, mode)? {
+                    Some(file) => read_file(&file, offset, length),
+                    None => Ok(Bytes::new()),
+                })
                 .await
             }
         });
@@ -117,37 +122,79 @@ impl ObjectBackend {
         Ok(ranges)
     }
 
-    /// `object_store` writes an upload to a directory as `NAME#NUMBER`, with the first free number
-    /// from 1, and leaves that file after a failed fsync or a crash.
-    fn remove_staging_files(&self, name: &str) -> Result<()> {
-        let (Some(directory), name) = (self.get_object_directory(), name.to_owned()) else {
-            return Ok(());
-        };
-        self.run_request(run_blocking(move || {
-            for staging_name in (1..).map(|number| format!("{name}#{number}")) {
-                if directory
-                    .find_file(&staging_name, OpenMode::ReadCached)?
-                    .is_none()
-                {
-                    break;
-                }
-                directory.remove_file(&staging_name)?;
-            }
-            Ok(())
-        }))
+    /// Runs the request that `write_part` returns for each of `parts`, several at once and beside the
+    /// read of the next part.
+    fn upload_parts<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &self,
+        parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        mut write_part: impl FnMut(Bytes) -> F,
+    ) -> Result<()> {
+        // Dropping it cancels the requests.
+        let mut requests = JoinSet::new();
+        for part in parts {
+            let request = write_part(part?);
+            requests = self.run_request(async move {
+                limit_requests(&mut requests, CONCURRENT_PART_COUNT - 1).await?;
+                requests.spawn(request);
+                Ok::<_, String>(requests)
+            })?;
+        }
+        self.run_request(async move { limit_requests(&mut requests, 0).await })
     }
 
-    fn upload_parts(
+    fn write_directory_object(
         &self,
-        upload: &SharedUpload,
+        directory: Directory,
+        name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
     ) -> Result<()> {
-        for part in parts {
-            let (bytes, upload) = (part?, upload.clone());
-            self.run_request(async move { upload.lock().await.put_part(bytes.into()).await })?;
+        let owned_name = name.to_owned();
+        let start_upload = move || DirectoryUpload::start_upload(&directory, &owned_name);
+        let upload = Arc::new(self.run_request(run_blocking(start_upload))?);
+        let mut write_object = || {
+            let mut length = 0;
+            self.upload_parts(parts, |bytes| {
+                let (upload, offset) = (upload.clone(), length);
+                length += bytes.len() as u64;
+                run_blocking(move || upload.write_part(offset, &bytes))
+            })?;
+            // Two requests, so that no rename follows an fsync that exceeded its timeout.
+            let [synced, completed] = [upload.clone(), upload.clone()];
+            self.run_request(run_blocking(move || synced.sync_content(length)))?;
+            self.run_request(run_blocking(move || completed.complete_upload()))
+        };
+        write_object()
+            .inspect_err(|_| self.abort_upload(name, run_blocking(move || upload.abort_upload())))
+    }
+
+    fn write_bucket_object(
+        &self,
+        name: &str,
+        parts: &mut dyn Iterator<Item = Result<Bytes>>,
+    ) -> Result<()> {
+        let (client, path) = (self.client.clone(), self.get_object_path(name));
+        let mut upload = self.run_request(async move { client.put_multipart(&path).await })?;
+        let result = self.upload_parts(parts, |bytes| {
+            (upload.put_part(bytes.into())).map_err(|error| error.to_string())
+        });
+        let upload = Arc::new(tokio::sync::Mutex::new(upload));
+        let completed = upload.clone();
+        let complete_upload = async move { completed.lock().await.complete().await.map(drop) };
+        (result.and_then(|()| self.run_request(complete_upload))).inspect_err(|_| {
+            self.abort_upload(name, async move { upload.lock().await.abort().await })
+        })
+    }
+
+    /// Runs `request` also after a cancellation: S3 stores the parts of an unfinished upload until its abort.
+    fn abort_upload<E: Display + Send + 'static>(
+        &self,
+        name: &str,
+        request: impl Future<Output = Result<(), E>> + Send + 'static,
+    ) {
+        let result = self.wait_for_future(ABORT_TIMEOUT, request);
+        if let Err(error) = result.and_then(|result| result.map_err(build_error)) {
+            tracing::warn!(name, %error, "cannot abort an upload; its parts may remain");
         }
-        let upload = upload.clone();
-        self.run_request(async move { upload.lock().await.complete().await.map(drop) })
     }
 
     fn run_request<T: Send + 'static, E: Display + Send + 'static>(
@@ -178,6 +225,19 @@ impl ObjectBackend {
         });
         output.map_err(|_| build_error(format!("no response within {timeout:?}")))
     }
+}
+
+/// Waits until at most `max_count` of `requests` are running, or one has failed.
+async fn limit_requests(
+    requests: &mut JoinSet<Result<(), String>>,
+    max_count: usize,
+) -> Result<(), String> {
+    while requests.len() > max_count
+        && let Some(result) = requests.join_next().await
+    {
+        result.map_err(|error| error.to_string())??;
+    }
+    Ok(())
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -232,17 +292,10 @@ impl Backend for ObjectBackend {
         // The upload would create a missing directory below the mount point of an unmounted volume,
         // and the next mount would hide the only copy.
         self.check_access()?;
-        self.remove_staging_files(name)?;
-        let (client, path) = (self.client.clone(), self.get_object_path(name));
-        let upload = self.run_request(async move { client.put_multipart(&path).await })?;
-        let upload = SharedUpload::new(upload.into());
-        self.upload_parts(&upload, parts).inspect_err(|_| {
-            // Also after a cancellation: S3 stores the parts of an unfinished upload until its abort.
-            let request = async move { upload.lock().await.abort().await.map_err(build_error) };
-            if let Err(error) = self.wait_for_future(ABORT_TIMEOUT, request).flatten() {
-                tracing::warn!(name, %error, "cannot abort an upload; its parts may remain");
-            }
-        })
+        match self.get_object_directory() {
+            Some(directory) => self.write_directory_object(directory, name, parts),
+            None => self.write_bucket_object(name, parts),
+        }
     }
 
     fn remove_object(&self, name: &str) -> Result<()> {

@@ -43,7 +43,8 @@ fn read_in_parts(
     if length <= get_max_operation_bytes() {
         return read_part(offset, length);
     }
-    let mut bytes = Vec::new();
+    // A wrong `length` must not cause a large allocation.
+    let mut bytes = Vec::with_capacity(length.min(32 * MAX_BACKGROUND_BYTES));
     while bytes.len() < length {
         let part_length = (length - bytes.len()).min(MAX_BACKGROUND_BYTES);
         let part = read_part(offset + bytes.len() as u64, part_length)?;

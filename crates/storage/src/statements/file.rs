@@ -83,9 +83,12 @@ fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> V
     let (mut snapshot, mut content) = (state.to_snapshot(), Vec::new());
     let statements = state.get_statements();
     let mut account_hashes = statements.get_account_hashes().chunks(MEMBERS_PER_PAGE);
+    let mut next_indexes = vec![0; slots.len()];
     let append_page = |heads: &[(MemberId, StatementHead)]| {
         let append_runs = |(member, _): &(MemberId, StatementHead)| {
-            let runs: Vec<_> = slots.iter().map(|slot| slot.get_run(*member)).collect();
+            let runs: Vec<_> = (slots.iter().zip(&mut next_indexes))
+                .map(|(slot, index)| slot.get_next_run(*member, index))
+                .collect();
             Extent::append_value(&mut content, &runs.concat())
         };
         let page = Page {

@@ -1,7 +1,7 @@
 //! Where a segment holds each member's transfers of one slot.
 
 use ahash::AHashMap;
-use delmora_types::{FinalizedBlock, MemberId, Outcome, Slot};
+use delmora_types::{EncodedBody, FinalizedBlock, Hash, MemberId, Outcome, Slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The encoded [`Run`] of each member with a transfer in one slot.
@@ -12,7 +12,7 @@ pub(crate) struct SlotLocations {
     runs: Box<[u8]>,
 }
 
-/// A [`Run`] while the block is read. One pass in block order reads each body once, from adjacent memory.
+/// A [`Run`] while the block is read. One pass in block order reads adjacent memory.
 #[derive(Default)]
 struct RunEncoder {
     checksum: u64,
@@ -29,9 +29,8 @@ fn write_integer(output: &mut Vec<u8>, value: u64) {
 
 impl RunEncoder {
     #[inline]
-    fn add_body(&mut self, offset: u64, body: &[u8]) {
-        let length = body.len() as u64;
-        self.checksum = extend_checksum(self.checksum, body);
+    fn add_body(&mut self, offset: u64, length: u64, hash: &Hash) {
+        self.checksum = add_body_hash(self.checksum, hash);
         self.count += 1;
         write_integer(&mut self.ranges, offset.wrapping_sub(self.previous.0));
         write_integer(&mut self.ranges, length.wrapping_sub(self.previous.1));
@@ -41,7 +40,7 @@ impl RunEncoder {
     fn encode_into(&self, slot: Slot, output: &mut Vec<u8>) {
         output.push(slot.0 as u8);
         output.extend((self.checksum as u32).to_le_bytes());
-        write_integer(output, self.count);
+        write_integer(output, self.count.wrapping_neg());
         output.extend_from_slice(&self.ranges);
     }
 }
@@ -53,16 +52,19 @@ impl SlotLocations {
         let batches = finalized.block.iter_batch_items(&finalized.outcomes);
         let batches = batches.take_while(|_| finalized.execution.is_some());
         for ((batch, outcomes), batch_offset) in batches.zip(batch_offsets) {
-            for (transfer, outcome) in batch.iter().zip(outcomes) {
+            for ((transfer, hash), outcome) in
+                batch.iter().zip(batch.get_body_hashes()).zip(outcomes)
+            {
                 if *outcome != Outcome::Applied {
                     continue;
                 }
-                let offset = batch_offset + batch.locate_body(transfer).start as u64;
+                let body = batch.locate_body(transfer);
+                let (offset, length) = (batch_offset + body.start as u64, body.len() as u64);
                 let (debtor, creditor) =
                     (transfer.get_debtor_member(), transfer.get_creditor_member());
-                (encoders.entry(debtor).or_default()).add_body(offset, transfer.get_body());
+                (encoders.entry(debtor).or_default()).add_body(offset, length, hash);
                 if creditor != debtor {
-                    (encoders.entry(creditor).or_default()).add_body(offset, transfer.get_body());
+                    (encoders.entry(creditor).or_default()).add_body(offset, length, hash);
                 }
             }
         }
@@ -85,6 +87,22 @@ impl SlotLocations {
         let Ok(index) = self.members.binary_search_by_key(&member, |entry| entry.0) else {
             return &[];
         };
+        self.get_run_at(index)
+    }
+
+    /// Like [`Self::get_run`], without a search, for ascending members. `next_index` starts at 0.
+    pub fn get_next_run(&self, member: MemberId, next_index: &mut usize) -> &[u8] {
+        let lower = self.members[*next_index..]
+            .iter()
+            .take_while(|entry| entry.0 < member);
+        *next_index += lower.count();
+        match self.members.get(*next_index) {
+            Some(entry) if entry.0 == member => self.get_run_at(*next_index),
+            _ => &[],
+        }
+    }
+
+    fn get_run_at(&self, index: usize) -> &[u8] {
         let start = index
             .checked_sub(1)
             .map_or(0, |index| self.members[index].1);
@@ -96,18 +114,20 @@ impl SlotLocations {
 pub(super) struct Run {
     pub slot: Slot,
     /// Of the bodies. It also fails if a repair has moved them.
-    pub checksum: u32,
+    checksum: u32,
+    /// Release 0.4.0 and earlier ones hashed the bodies themselves.
+    is_checksum_of_hashes: bool,
     /// The start and end offset of each body, in block order.
     pub ranges: Vec<(u64, u64)>,
 }
 
+/// The block has each body's SHA-256 already. The odd factor makes the result depend on the order.
 #[inline]
-fn extend_checksum(checksum: u64, body: &[u8]) -> u64 {
-    xxh3_64_with_seed(body, checksum)
-}
-
-pub(super) fn compute_checksum<'a>(bodies: impl Iterator<Item = &'a [u8]>) -> u32 {
-    bodies.fold(0, extend_checksum) as u32
+fn add_body_hash(checksum: u64, hash: &Hash) -> u64 {
+    let prefix = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+    (checksum ^ prefix)
+        .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        .rotate_left(32)
 }
 
 impl Run {
@@ -118,6 +138,16 @@ impl Run {
             .sum()
     }
 
+    /// Returns whether `bodies`, which were read from `ranges`, match the checksum.
+    pub fn has_bodies(&self, bodies: &[EncodedBody]) -> bool {
+        let bodies = Vec::from_iter(bodies.iter().map(EncodedBody::as_bytes));
+        let checksum = match self.is_checksum_of_hashes {
+            true => Hash::compute_many(&bodies).iter().fold(0, add_body_hash),
+            false => (bodies.iter()).fold(0, |seed, body| xxh3_64_with_seed(body, seed)),
+        };
+        checksum as u32 == self.checksum
+    }
+
     /// Removes one run from the front of `input`. Its slot is one of the 256 from `first_slot` on.
     pub fn decode_prefix(input: &mut &[u8], first_slot: Slot) -> Option<Self> {
         let slot =
@@ -125,7 +155,8 @@ impl Run {
         let checksum = u32::from_le_bytes(*input.split_off(..size_of::<u32>())?.first_chunk()?);
         let mut read_integer = || leb128::read::signed(input).ok();
         let (mut offset, mut length) = (0u64, 0u64);
-        let ranges = (0..read_integer()?).map(|_| {
+        let signed_count = read_integer()?;
+        let ranges = (0..signed_count.unsigned_abs()).map(|_| {
             offset = offset.checked_add_signed(read_integer()?)?;
             length = length.checked_add_signed(read_integer()?)?;
             Some((offset, offset + length))
@@ -133,7 +164,55 @@ impl Run {
         Some(Self {
             slot,
             checksum,
+            is_checksum_of_hashes: signed_count < 0,
             ranges: ranges.collect::<Option<_>>()?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::{Signature, TransferBody};
+
+    use super::*;
+
+    #[test]
+    fn both_kinds_of_checksum_accept_only_their_bodies_in_order() {
+        let [first, second] = [1, 2].map(|amount_minor| {
+            let body = TransferBody {
+                amount_minor,
+                currency: "EUR".into(),
+                ..TransferBody::default()
+            };
+            body.with_signature(Signature([7; 64])).unwrap()
+        });
+        let transfers = [first.as_ref(), second.as_ref()];
+        let mut current = Vec::new();
+        let hashes = transfers.map(|transfer| transfer.compute_body_hash());
+        let mut encoder = RunEncoder::default();
+        encoder.add_body(10, 5, &hashes[0]);
+        encoder.add_body(20, 6, &hashes[1]);
+        encoder.encode_into(Slot(3), &mut current);
+        let earlier_checksum = (transfers.iter()).fold(0, |seed, transfer| {
+            xxh3_64_with_seed(transfer.get_body(), seed)
+        });
+        let earlier = [
+            &[3],
+            &earlier_checksum.to_le_bytes()[..4],
+            &[2, 10, 5, 10, 1],
+        ]
+        .concat();
+
+        let [first, second] = transfers.map(EncodedBody::from);
+        for encoding in [current, earlier] {
+            let run = Run::decode_prefix(&mut &encoding[..], Slot(1)).unwrap();
+            assert_eq!(
+                (run.slot, &run.ranges[..]),
+                (Slot(3), &[(10, 15), (20, 26)][..])
+            );
+            assert!(run.has_bodies(&[first.clone(), second.clone()]));
+            assert!(!run.has_bodies(&[second.clone(), first.clone()]));
+            assert!(!run.has_bodies(&[first.clone(), first.clone()]));
+        }
     }
 }

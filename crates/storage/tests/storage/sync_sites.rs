@@ -6,7 +6,8 @@ use std::panic::catch_unwind;
 use std::path::Path;
 
 use delmora_storage::{
-    DataDirectory, DiskFileSystem, IndexOptions, MemoryFileSystem, OpenMode, SyncSite, open_index,
+    ColdStore, DataDirectory, DiskFileSystem, IndexOptions, MemoryFileSystem, OpenMode, SyncSite,
+    open_index,
 };
 use delmora_types::{Hash, PublicKey, Slot};
 
@@ -17,14 +18,15 @@ use crate::wal::{
     run_wal_burst, run_wal_crashes, run_wal_damage, run_wal_kill, run_wal_torn_tails,
 };
 
-/// The real system calls, which have a test of their own below, and the simulated cold store.
-const UNSCANNED_FILES: [&str; 2] = ["file_system/disk.rs", "cold_store/memory_backend.rs"];
+/// The real system calls, which have a test of their own below.
+const UNSCANNED_FILES: [&str; 1] = ["file_system/disk.rs"];
 
 /// Takes an empty disk and a seed, and panics if a promise is broken.
 type CrashTest = fn(MemoryFileSystem, u64);
 
 /// Each test with its number of seeds.
-const CRASH_TESTS: [(CrashTest, u64); 10] = [
+const CRASH_TESTS: [(CrashTest, u64); 11] = [
+    (run_upload_crash, 20),
     (run_identity_crash, 20),
     (run_index_crash, 20),
     (run_wal_burst, 4),
@@ -44,6 +46,15 @@ fn run_identity_crash(disk: MemoryFileSystem, _: u64) {
     disk.lose_power();
     open_directory(3).unwrap_err();
     open_directory(2).unwrap();
+}
+
+fn run_upload_crash(disk: MemoryFileSystem, seed: u64) {
+    let local = MemoryFileSystem::new(seed).get_root();
+    local.replace_file("file", &[7; 5000]).unwrap();
+    let store = ColdStore::from_memory(&disk, 0);
+    (store.upload_file("object", &local.open_file("file", OpenMode::Read).unwrap())).unwrap();
+    disk.lose_power();
+    assert!(store.read_range("object", 0, 6000).unwrap() == [7; 5000][..]);
 }
 
 /// The ledger replays a short chain into an empty index, which would hide the loss of the manifest.
