@@ -415,6 +415,27 @@ fn cpu_time_is_divided_by_the_finalized_transfers() {
 }
 
 #[test]
+fn the_report_names_the_seconds_in_which_a_generator_lagged() {
+    let mut records = build_records();
+    let get_report =
+        |records: &[Record]| Report::from_history(&merge_records(records.to_vec())).unwrap();
+    assert!(
+        !get_report(&records)
+            .to_string()
+            .contains("GENERATOR LAGGED")
+    );
+    let lags = [(3, 90), (7, 60), (3, 70)];
+    records.extend(lags.map(|(second, lag_ms)| Record::GeneratorLagged { second, lag_ms }));
+    let report = get_report(&records);
+    assert_eq!(report.load.generator_lags, [(3.0, 90), (7.0, 60)]);
+    assert!(
+        report
+            .to_string()
+            .contains("in 2 seconds between 3 and 8 s")
+    );
+}
+
+#[test]
 fn surge_has_its_goodput_and_recovery() {
     let mut history = build_surge_history();
     for completion in &mut history.shards[0].completions {

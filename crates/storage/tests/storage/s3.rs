@@ -100,7 +100,7 @@ fn segments_move_to_s3_and_survive_its_outage() {
     let server = S3Server::start(server_directory.path(), ports);
     create_bucket(ports[0]);
     let mut fixture = Fixture::new();
-    // 256 blocks of 350 transfers make an upload of three parts.
+    // 256 blocks of 350 transfers make an upload of four parts.
     let mut ledger = open_evicted_ledger(&mut fixture, &build_s3_config(ports[0]), 350);
     let reader = ledger.get_reader();
     fixture.check_reader(&reader);

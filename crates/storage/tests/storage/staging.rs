@@ -3,12 +3,13 @@
 use std::fs;
 
 use delmora_persistence::BlockStore;
-use delmora_storage::{Ledger, StagedBatch};
+use delmora_storage::{BackgroundTask, Ledger, StagedBatch};
 use delmora_types::api::BlockSummary;
 use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Parameters, Slot, dealer};
 
-use crate::cold_store::build_directory_config;
+use crate::cold_store::{build_directory_config, get_object_path};
 use crate::fixture::{Fixture, assert_corrupt, flip_byte, wait_until};
+use crate::samples::open_sample;
 
 const TRANSFER_COUNT: usize = 2_000;
 
@@ -201,4 +202,40 @@ fn executed_blocks_that_await_their_commit_do_not_count_as_unused_batches() {
     assert_eq!(ledger.get_reader().get_durable_slot(), Slot(1));
     assert!((31..=46).all(|slot| stage_batches(&ledger, &get_batches(&fixture, slot)).is_some()));
     assert!(get_segment_bytes(&fixture) > 17 << 20);
+}
+
+#[test]
+fn damaged_staged_batch_in_a_late_part_aborts_the_upload_until_its_repair() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    let mut ledger = open_sample(&fixture, &config).unwrap();
+    // These blocks fill more parts than are sent at once.
+    fixture.extend_ledger(&mut ledger, 55, TRANSFER_COUNT);
+    let staged_offset = get_segment_bytes(&fixture);
+    assert!(staged_offset > 20 << 20);
+    fixture.generate_blocks(1, TRANSFER_COUNT);
+    stage_batches(&ledger, &get_batches(&fixture, 56)).unwrap();
+    fixture.extend_ledger(&mut ledger, 600, 0);
+    while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
+    flip_byte(&fixture.get_segment_path(1), staged_offset + 100);
+
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+    let reader = ledger.get_reader();
+    let gaps = reader.list_gaps();
+    assert!(
+        gaps.iter()
+            .map(|gap| gap.first.0..=gap.last.0)
+            .eq([56..=56])
+    );
+    assert_eq!(reader.get_status().cold_store.unwrap().error, None);
+    assert_eq!(
+        fs::read_dir(get_object_path(&fixture, "")).unwrap().count(),
+        0
+    );
+
+    reader.restore_blocks(&fixture.blocks[55..56]).unwrap();
+    let content = fs::read(fixture.get_segment_path(1)).unwrap();
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+    assert!(!fixture.get_segment_path(1).exists());
+    assert!(fs::read(get_object_path(&fixture, "v2-000000000001.segment")).unwrap() == content);
 }
