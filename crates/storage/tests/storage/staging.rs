@@ -10,6 +10,7 @@ use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Parameters, Slot, dea
 use crate::cold_store::{build_directory_config, get_object_path};
 use crate::fixture::{Fixture, assert_corrupt, flip_byte, wait_until};
 use crate::samples::open_sample;
+use crate::simulated::list_block_gaps;
 
 const TRANSFER_COUNT: usize = 2_000;
 
@@ -216,17 +217,15 @@ fn damaged_staged_batch_in_a_late_part_aborts_the_upload_until_its_repair() {
     fixture.generate_blocks(1, TRANSFER_COUNT);
     stage_batches(&ledger, &get_batches(&fixture, 56)).unwrap();
     fixture.extend_ledger(&mut ledger, 600, 0);
-    while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
+    // A segment stays local until the index is flushed beyond it, which takes two memtables.
+    for _ in 0..2 {
+        ledger.run_step(BackgroundTask::IndexMaintain).unwrap();
+    }
     flip_byte(&fixture.get_segment_path(1), staged_offset + 100);
 
     ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
     let reader = ledger.get_reader();
-    let gaps = reader.list_gaps();
-    assert!(
-        gaps.iter()
-            .map(|gap| gap.first.0..=gap.last.0)
-            .eq([56..=56])
-    );
+    assert_eq!(list_block_gaps(&reader), [56..=56]);
     assert_eq!(reader.get_status().cold_store.unwrap().error, None);
     assert_eq!(
         fs::read_dir(get_object_path(&fixture, "")).unwrap().count(),
