@@ -2,6 +2,7 @@
 
 mod blocks;
 mod configuration;
+mod coverage;
 mod extract;
 mod flow_headers;
 mod guard;
@@ -43,6 +44,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (MemberOrAuditor, routes!(lookup::look_up_transfers)),
         (AnyRole, routes!(lookup::get_slot_proof)),
         (MemberOrAuditor, routes!(statement::stream_statement)),
+        (MemberOrAuditor, routes!(coverage::get_coverage)),
         (MemberOrAuditor, routes!(settlement::get_account)),
         (AuditorOrOperator, routes!(settlement::get_status)),
         (Auditor, routes!(settlement::get_state)),

@@ -12,6 +12,9 @@ pub const PROOF_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bound to which timeouts grow on a slow link.
 pub(crate) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(64);
+/// The time between the requests of a large bank that do not wait for a seal. A request costs a
+/// validator as much CPU time as 40 bundled transfers.
+pub(super) const EARLY_SEND_INTERVAL: Duration = Duration::from_millis(25);
 /// The delay before a transfer that a response left unresolved is sent again.
 pub(super) const REPOLL_DELAY: Duration = Duration::from_millis(100);
 /// The longest `Retry-After` that is obeyed. Beside a stated window it is ignored.
@@ -62,6 +65,8 @@ pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 pub(super) const MAX_UNPROVED_PROGRESS: Duration = Duration::from_secs(2);
 /// The latency up to which a bank that fills its window blames no validator.
 pub(super) const MAX_BACKLOG_LATENCY: Duration = Duration::from_secs(4);
+/// How long a validator with a queue may block transfers, before a standby with a larger window is tried.
+pub(super) const MAX_BLOCKED_TIME: Duration = Duration::from_secs(8);
 /// How much later than the active validator another one may notice the same halt.
 pub(super) const IMPAIRMENT_SKEW: Duration = Duration::from_millis(100);
 

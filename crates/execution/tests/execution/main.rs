@@ -2,6 +2,7 @@
 
 mod caps;
 mod chain;
+mod coverage;
 mod large_block;
 mod model;
 mod rules;
