@@ -74,3 +74,18 @@ It was then restarted eight times in the halt, by SIGTERM and SIGKILL in turn, w
 | 320, the control | The halt | | | 312 | 205 | Aborts: `memory allocation of 386 bytes failed` |
 
 This limit counts neither socket buffers nor the page cache. A control group would, but the machine's memory groups were not ours to change. The chain was new, so the index used little of its 365 MiB, and no peer was faulty.
+
+## The last 11 MiB
+
+A validator still grew from 107 to 125 MiB in 210 s, of which the filters explained 7. jemalloc's heap profiler (`--features tikv-jemallocator/profiling,tikv-jemallocator/stats`) ran on `bench healthy --validators 4 --duration 240`, once.
+The mean resident memory in each tenth was 112, 120, 122, 124, 125, 126, 126, 129, 130 and 133 MB. One validator's live heap in MB, as the mean of its dumps in each quarter:
+
+| Allocated by | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| The filters of merged tables | 0.7 | 2.8 | 5.3 | 7.2 |
+| `Pool::remove_expired` | 0.4 | 2.8 | 3.1 | 2.0 |
+| API connections | 8.9 | 9.7 | 9.7 | 10.1 |
+| All but those filters | 55.1 | 58.1 | 59.1 | 56.8 |
+
+There is no leak: a second validator had 54.0, 54.4, 54.8 and 56.3 MB beside those filters. The rest is 1 to 4 MB of tables that reach their size in the first two minutes, and free pages that jemalloc keeps for 10 s.
+Those were 20 to 45 MB and follow the recent peaks, such as a merge or a late slot. Nothing was changed: a shorter decay would lower the level by page faults, which the peak cannot afford ([storage-at-the-peak.md](storage-at-the-peak.md)).

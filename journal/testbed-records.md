@@ -33,3 +33,20 @@ chain hashes everywhere, and two verified copies of each block read afterwards, 
   and reported 0 coin views. Selections now follow a golden-section stride.
 - The check of free disk space before a run was not enough: a 60 s run on 100 validators passed it and then filled a disk that other programs also wrote to.
   The estimate itself is sound (300 MB a validator, against about 260 MB extrapolated from a 40 s run), so `bench` now also monitors the free space.
+
+## A million transfers a second
+
+One thread encoded and submitted every transfer, all results took one lock, a pending transfer kept its body, two seconds of bodies were built ahead, and the report sorted an array of all transfers.
+Now a thread serves each 100,000 a second of the banks and builds a bundled body when it is due, a resend builds it again, results merge into ranges for each bank, and the report keeps a histogram for each few milliseconds.
+
+| On a saturated machine without AVX-512 | Before | After |
+|---|---|---|
+| 150,000 a second from 700 banks: the generator's own threads, us a transfer; one run each | 3.6 | 1.0 |
+| The same: lag p99, ms | 1,557 | 26 |
+| 1,000,000 a second for 4 s: lag p99; peak memory; one run | No report within a minute | 79 ms; 5.0 GB, with 3.3 million transfers pending in the clients |
+| `testbed report` on 60 million synthetic transfers of 10,000 banks: CPU, s | 6.5, 7.0, 7.2 | 6.4, 6.7, 7.2 |
+| The same: peak memory, MB | 1,598, 1,589, 1,598 | 818, 817, 817 |
+
+The validators finalized only a part of the load in those runs, so receipts at a million a second were not measured. The clients' tasks took 3 to 9 us for each offered transfer, which is the next limit.
+The report's time did not fall, although the sort is gone; it was not profiled. Its memory is not bounded yet: it holds one range for each bank and slot, and 16 bytes for each transfer of the largest bank.
+An hour of `peak-day` would need about 7 GB (calculated). The audit still reads each block twice, one at a time for each validator.

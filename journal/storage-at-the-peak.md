@@ -1,0 +1,46 @@
+# Storage at 40 MB a second
+
+## Problem
+
+`cargo bench -p delmora-storage --bench storage -- peak` appends 100,000 transfers of 400 bytes a second from 10,000 members, in real time, and evicts to a directory on the same disk.
+Eviction moved a segment in about 30 s while one filled in 16, so the archive grew from 1.8 GB at 45 s to 3.5 GB at 150 s. All runs here used four cores and one disk of a machine without AVX-512, at load averages of 50 to 150.
+
+| Cause, from `perf` and the code | Change |
+|---|---|
+| A segment was read three times within the background budget: to verify, to upload and to compare | The upload's own bytes are checked against the extents' checksums, and a failure aborts it. The read-back is compared with each part's hash |
+| One part was sent at a time, and not during the next local read | Three parts are in flight. At 150 ms a request, S3 would have carried about 30 MB a second (calculated; no slow store was measured) |
+| Buffers of 8 MiB or more, which jemalloc unmaps at once, so every page faulted | Parts of 5 MiB, reads of at most 4 MiB, and no growth by doubling |
+| A directory was written through the page cache: 11% of all CPU, and one fsync of a whole segment within a timeout of 30 s | Direct I/O, by the code that the simulated store now runs too. The read-back therefore reaches the device |
+| The statement index hashed each body twice with a seeded XXH3 | Its checksum folds the SHA-256 that the block already has. A read of a statement pays that hash instead. A negative count marks such a run, so earlier files open |
+| Its file searched 64 slots for each of 10,000 members | A cursor for each slot |
+
+Rejected: hashing the parts without checking the extents would upload one wrong read unnoticed. Verifying the object's records after the upload would first replace a good object by a damaged one, and takes over 512 requests.
+
+## Results
+
+`--seconds 56 --period-s 14 --slots-per-segment 32 --deduplication-window-ms 60000`, alternately. CPU is in ns for each appended transfer.
+
+| | Before | After |
+|---|---|---|
+| `archive-evict` | 750, 838, 858 | 228, 246, 237 |
+| `cold-store-io` | 502, 586, 605 | 139, 147, 150 |
+| `local-scrub`: the smaller reads alone | 217, 241, 250 | 94, 94, 110 |
+| `statement-write`: the cursors alone, near the noise | 57, 59, 73 | 46, 58, 53 |
+| `archive-sync`: the new checksum together with the one pass in block order | 518, 528, 571 | 340, 367, 377 |
+| `index-maintain`, unchanged | 272, 282, 314 | 279, 314, 285 |
+| The archive at 56 s, MB | 1,657, 1,657, 1,657 | 994, 1,326, 1,326 |
+| Resident memory at 56 s, MB | 208, 183, 215 | 242, 228, 242 |
+| The longest staging write with its fsync, ms | 131, 93, 117 | 153, 74, 90 |
+
+The four changes of eviction were not measured separately, and the "after" binary also has other commits of that hour. The higher memory is probably the parts in flight and the buffers that are now reused.
+With segments of 64 slots the archive stayed at 1.7 to 1.8 GB from 60 to 105 s, and the index at 0.4 GB, in one run.
+
+Four validators, at 30,000 transfers of 400 bytes a second for 110 s, with slots of 100 ms so that segments turn over, and a window of 60 s: p99 454 ms, and 402 to 626 ms in each 5 s.
+From the sixth tenth on, the largest data directory stayed at 731 to 902 MB and the mean resident memory at 154 to 167 MB. There was no violation.
+
+## Misses
+
+- **Transfer index: 0.28 us against 0.1,** for flushes and merges alone. An entry is sorted, copied, checksummed and written once for each level, and no symbol has over a fifth of that. No remedy was tried. A larger memtable would save a level, at the cost of memory and of the replay at a start.
+- **Statement index: about 0.13 us and 0.05 for its file, against 0.03.** The first figure is from a counting sort with the new checksum, which the pass in block order replaced. Its samples were on the first read of each body and on the table of members. Execution groups the same entries already, and could pass them on.
+- **No hour was run, and four validators were not run at 40 MB a second:** that needs 30 GB of local segments. `bench` has no cold store that keeps only checksums, and its audit reads every block after the run.
+- The scrub follows the chain's growth only up to 16 MiB a second, so at the peak its pass takes longer than the chain's age.
