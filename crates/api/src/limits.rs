@@ -9,8 +9,9 @@ pub(crate) const HTTP_BUFFER_BYTES: usize = 32 << 10;
 
 /// Serves runs of lookups in one old block with one read.
 pub(crate) const ARCHIVED_BLOCK_BYTES: usize = 2 << 20;
-/// A request with its results takes about ten times its wire size, and results exist for one slot.
-const MEMORY_BLOCK_COUNT: usize = 16;
+/// Results take about 16 times the wire size of their transfers, and exist for one slot. Connections
+/// get as much again.
+const MEMORY_BLOCK_COUNT: usize = 32;
 
 /// Bounds on what clients can make a validator hold, before [`Limits::scale_to_block_size`].
 /// `docs/api.md` lists the defaults.
@@ -50,8 +51,10 @@ impl Limits {
         let pending = self
             .get_pending_limits()
             .scale_to_block_size(max_block_bytes);
+        let max_memory_bytes = (self.max_memory_bytes).max(MEMORY_BLOCK_COUNT * max_block_bytes);
         Self {
-            max_memory_bytes: (self.max_memory_bytes).max(MEMORY_BLOCK_COUNT * max_block_bytes),
+            max_memory_bytes,
+            max_connections: self.max_connections * max_memory_bytes / self.max_memory_bytes,
             max_member_pending_bytes: pending.max_member_bytes,
             max_pending_bytes: pending.max_total_bytes,
             max_recent_block_bytes: self.max_recent_block_bytes * max_block_bytes / default_bytes,
@@ -88,5 +91,25 @@ impl Default for Limits {
             max_recent_block_bytes: 8_000_000,
             thread_count: 1,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_mempool::Run;
+
+    use super::*;
+
+    #[test]
+    fn blocks_of_32_mb_admit_the_national_peak_on_four_validators() {
+        let limits = Limits::default().scale_to_block_size(32_000_000);
+        for (rate, transfer_bytes) in [(100_000, 400), (300_000, 215)] {
+            // One second of the load, of which the largest bank sends 26%.
+            let byte_count = rate * (transfer_bytes + Run::TRANSFER_OVERHEAD_BYTES);
+            assert!(limits.max_member_pending_bytes > byte_count * 26 / 100);
+            assert!(limits.max_pending_bytes > byte_count);
+        }
+        // Each of 10,000 banks connects to three validators.
+        assert!(limits.max_connections > 10_000 * 3 / 4);
     }
 }
