@@ -56,7 +56,8 @@ impl ConnectionPool {
             + DESCRIPTORS_PER_PEER * self.state.genesis.get_validator_count();
         let handshake_count =
             limit.saturating_sub(reserved_count) / (CONNECTIONS_PER_HANDSHAKE + 1);
-        (handshake_count.max(1) * CONNECTIONS_PER_HANDSHAKE).min(self.state.compute_scaled_limits().max_connections)
+        (handshake_count.max(1) * CONNECTIONS_PER_HANDSHAKE)
+            .min(self.state.compute_scaled_limits().max_connections)
     }
 
     fn register_entry<T: TableEntry>(

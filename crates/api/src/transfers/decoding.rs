@@ -46,16 +46,15 @@ impl<'a> CandidateDecoder<'a> {
             .or_insert_with(|| self.table.get_admissible_bytes(member));
         if *free_bytes == 0 {
             let mut rest = *input;
-            let keys = SubmitRequest::skip_item(&mut rest)?;
-            // A copy of a pending transfer is never refused.
-            if !self.table.contains_any_key(&keys) {
-                let transfer_count = keys.len();
+            let attempts = SubmitRequest::skip_item(&mut rest)?;
+            if self.table.are_all_limited(&attempts) {
+                let keys = attempts.iter().map(|attempt| attempt.key);
                 match self.candidates.last_mut() {
                     Some(Candidate::Refused(earlier_keys)) => earlier_keys.extend(keys),
-                    _ => self.candidates.push(Candidate::Refused(keys)),
+                    _ => self.candidates.push(Candidate::Refused(keys.collect())),
                 }
                 *input = rest;
-                return Ok(transfer_count);
+                return Ok(attempts.len());
             }
         }
         let (input_bytes, runs) = (input.len(), Run::decode_prefix(input)?);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use delmora_types::api::TransferStatus::{Overloaded, Pending};
+use delmora_types::api::TransferStatus::{Expired, Overloaded, Pending};
 use delmora_types::api::{
     FlowState, Impairment, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
 };
@@ -101,6 +101,13 @@ async fn a_backlog_shrinks_only_its_members_window_and_new_runs_are_refused_befo
     body[0] ^= 1;
     let response = fixture.post_binary("/v1/transfers", body).await;
     expect_problem(response, 429, Some("window")).await;
+
+    let expired = fixture.sign_body(&TransferBody {
+        expires_at_ms: 1,
+        ..build_body(0, 3000)
+    });
+    let results = (fixture.submit_now(&[expired, transfers[1000].clone()])).await;
+    assert_eq!(get_statuses(&results), [Expired, Overloaded]);
 
     let body = encode_submission(&fixture.sign_transfers(1, [0]));
     let response = (fixture.post_binary("/v1/transfers?timeout_ms=0", body)).await;

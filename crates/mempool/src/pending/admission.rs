@@ -108,7 +108,10 @@ impl<W> PendingTable<W> {
                 KeyState::Others(MAX_BODIES_PER_KEY..) => {
                     placements.push_refusal(index, Overload::Bytes)
                 }
-                KeyState::Others(_) if is_window_full => {
+                KeyState::Others(_)
+                    if is_window_full
+                        && !self.is_expired(&shard, &run.get_transfer(index).into()) =>
+                {
                     placements.push_refusal(index, Overload::Window)
                 }
                 KeyState::Others(_) => new.insert(index),

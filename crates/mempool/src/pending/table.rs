@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use delmora_types::{ChainState, MemberId, Transfer, TransferKey};
+use delmora_types::{AbsenceClaim, ChainState, MemberId, Transfer, TransferKey};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::run::PendingRun;
@@ -107,13 +107,23 @@ impl<W> PendingTable<W> {
         self.windows.lock().get_state(member).get_free_bytes()
     }
 
-    /// Returns whether a transfer with one of `keys` is unresolved.
-    pub fn contains_any_key(&self, keys: &[TransferKey]) -> bool {
-        let mut groups = keys.chunk_by(|left, right| left.debtor_member == right.debtor_member);
-        groups.any(|keys| {
-            let shard = self.lock_shard(keys[0].debtor_member);
-            (keys.iter()).any(|key| shard.iter_entries(*key).next().is_some())
+    /// Returns whether a full window refuses all of `attempts`. It refuses neither an expired one,
+    /// which is never queued, nor one whose key is pending.
+    pub fn are_all_limited(&self, attempts: &[AbsenceClaim]) -> bool {
+        let get_member = |attempt: &AbsenceClaim| attempt.key.debtor_member;
+        let mut groups = attempts.chunk_by(|left, right| get_member(left) == get_member(right));
+        groups.all(|attempts| {
+            let shard = self.lock_shard(get_member(&attempts[0]));
+            attempts.iter().all(|attempt| {
+                shard.iter_entries(attempt.key).next().is_none()
+                    && !self.is_expired(&shard, attempt)
+            })
         })
+    }
+
+    pub(super) fn is_expired(&self, shard: &Shard<W>, attempt: &AbsenceClaim) -> bool {
+        (attempt.get_deadline_ms(shard.configuration.get_parameters()))
+            .is_some_and(|deadline_ms| deadline_ms < self.next_start_ms.load(Ordering::Relaxed))
     }
 
     /// Returns the bytes that the quota of `member` counts.

@@ -55,21 +55,24 @@ impl SubmitRequest {
         })
     }
 
-    /// Removes the single transfer or the run at the front of a binary request, and returns its keys.
-    /// It hashes nothing, so a run's multiproof is not checked.
-    pub fn skip_item(input: &mut &[u8]) -> Result<Vec<TransferKey>> {
+    /// Removes the single transfer or the run at the front of a binary request, and returns the key and
+    /// the expiry of each body. It hashes nothing, so a run's multiproof is not checked.
+    pub fn skip_item(input: &mut &[u8]) -> Result<Vec<AbsenceClaim>> {
         let item = WireItem::measure_prefix(input)?;
         let (bytes, rest) = input.split_at(item.byte_size);
         *input = rest;
-        if !item.is_run {
-            return Ok(vec![item.first_key]);
-        }
-        let mut bodies = &bytes[RunHead(bytes).get_bodies_offset()..];
-        let read_key = |_| {
-            let (bytes, membership) = (split_body(&mut bodies)?, None);
-            Ok(TransferRef { bytes, membership }.get_key())
+        let (mut bodies, body_count) = match item.is_run.then_some(RunHead(bytes)) {
+            Some(head) => (
+                &bytes[head.get_bodies_offset()..],
+                head.iter_indexes().count(),
+            ),
+            None => (bytes, 1),
         };
-        RunHead(bytes).iter_indexes().map(read_key).collect()
+        let read_claim = |_| {
+            let (bytes, membership) = (split_body(&mut bodies)?, None);
+            Ok(TransferRef { bytes, membership }.into())
+        };
+        (0..body_count).map(read_claim).collect()
     }
 }
 
