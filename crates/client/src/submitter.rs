@@ -1,5 +1,7 @@
 //! The task that runs the [`Failover`] state machine over HTTP.
 
+mod expiries;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use self::expiries::Expiries;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::failover::transfer_map::TransferMap;
@@ -144,6 +147,7 @@ struct Submitter {
     /// The debtor of the last request, whose window the probes ask for.
     member: Option<MemberId>,
     entries: TransferMap<Entry>,
+    expiries: Expiries,
     /// For each unresolved transfer that a validator has declined.
     declines: HashMap<TransferId, Declines>,
     requests: HashMap<RequestId, (EndpointIndex, Request, AbortHandle)>,
@@ -172,6 +176,7 @@ impl Submitter {
             submit_timeout: config.submit_timeout,
             member: None,
             entries: TransferMap::default(),
+            expiries: Expiries::default(),
             declines: HashMap::new(),
             requests: HashMap::new(),
             tasks: JoinSet::new(),
@@ -184,6 +189,7 @@ impl Submitter {
             let timeout = self
                 .failover
                 .get_wake_time()
+                .min(self.get_scan_time())
                 .saturating_sub(self.origin.elapsed());
             tokio::select! {
                 // Until the send time, arrivals accumulate in the channel without waking this task.
@@ -193,6 +199,7 @@ impl Submitter {
                 },
                 () = self.shared.became_full.notified() => {}
                 Some(joined) = self.tasks.join_next() => self.handle_result(joined.ok()),
+                coverage = self.expiries.receive_coverage() => self.handle_coverage(coverage),
                 () = sleep(timeout) => {}
             }
             // Responses come before timers, so that a pause of this process does not count as a timeout.
@@ -207,6 +214,7 @@ impl Submitter {
                     .into_iter()
                     .for_each(|entry| self.add_entry(entry));
             }
+            self.scan_expiries();
             for action in self.failover.poll_actions(self.origin.elapsed()) {
                 self.perform_action(action);
             }
@@ -219,9 +227,23 @@ impl Submitter {
                 byte_count => self.shared.add_unsent_bytes(byte_count),
             }
             let active = self.failover.get_active_endpoint();
-            self.pool.active_endpoint.store(active, Relaxed);
+            let previous = self.pool.active_endpoint.swap(active, Relaxed);
+            if previous != active {
+                let [from, to] =
+                    [previous, active].map(|index| self.pool.connections[index].validator.0);
+                tracing::debug!(
+                    member = self.get_member_number(),
+                    from,
+                    to,
+                    "submissions move"
+                );
+            }
             *self.shared.statistics.lock() = (active, self.failover.get_counters());
         }
+    }
+
+    fn get_member_number(&self) -> Option<u32> {
+        self.member.map(|member| member.0)
     }
 
     fn add_entry(&mut self, entry: Entry) {
@@ -382,6 +404,16 @@ impl Submitter {
                 )
             }),
         };
+        tracing::trace!(
+            member = self.get_member_number(),
+            id = id.0,
+            validator = self.pool.connections[endpoint].validator.0,
+            request = match &request {
+                Request::Submit(ids) => format!("{} transfers from {}", ids.len(), ids[0].0),
+                other => format!("{other:?}"),
+            },
+            "request starts"
+        );
         self.requests.insert(id, (endpoint, request, task));
     }
 
@@ -403,6 +435,16 @@ impl Submitter {
                 (Err(error.classify_failure()), Vec::new())
             }
         };
+        tracing::trace!(
+            member = self.get_member_number(),
+            id = id.0,
+            response = match &response {
+                Ok(Response::Submit { answers, .. }) =>
+                    format!("{:?} to {:?}", answers.first(), answers.last()),
+                other => format!("{other:?}"),
+            },
+            "request ends"
+        );
         if let (Request::Submit(ids), Ok(Response::Submit { answers, .. })) =
             (request, &mut response)
         {

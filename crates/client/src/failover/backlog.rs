@@ -137,7 +137,7 @@ impl Backlog {
     }
 
     /// Removes a transfer that has ended, and returns its size if it was still unresolved.
-    fn remove_transfer(&mut self, id: TransferId) -> Option<usize> {
+    pub fn remove_transfer(&mut self, id: TransferId) -> Option<usize> {
         let entry = self.entries.remove_value(id)?;
         self.queue.remove_transfer(id, entry.deadline);
         Some(entry.byte_size)
@@ -193,6 +193,18 @@ impl Backlog {
             self.remove_transfer(id);
             outbox.actions.push(Action::Abandon(id, reason));
         }
+    }
+
+    pub fn iter_expiring(
+        &self,
+        submitted_by: Time,
+        deadline: Time,
+    ) -> impl Iterator<Item = (TransferId, Time)> {
+        (self.entries.iter())
+            .filter(move |(_, entry)| {
+                entry.submitted_at <= submitted_by && entry.deadline <= deadline
+            })
+            .map(|(id, entry)| (id, entry.submitted_at))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -13,7 +13,9 @@ use super::message::{
 use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
-use super::timing::{MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing};
+use super::timing::{
+    EARLY_SEND_INTERVAL, MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing,
+};
 
 /// Settings of a [`Failover`].
 #[derive(Clone, Debug)]
@@ -38,6 +40,8 @@ pub struct Failover {
     schedule: SendSchedule,
     outbox: Outbox,
     linger_until: Time,
+    /// When a request last emptied the queue.
+    emptied_at: Time,
     /// No request is sent before its end, because the validator has refused transfers.
     overload_backoff: Backoff,
     /// The expired polls that are sent again at the next poll, without the transfers that end until then.
@@ -61,6 +65,7 @@ impl Failover {
             schedule: SendSchedule::new(config.slot_interval),
             outbox: Outbox::default(),
             linger_until: Time::ZERO,
+            emptied_at: Time::ZERO,
             overload_backoff: RETRY_BACKOFF,
             expired_polls: Vec::new(),
             max_faults: 0,
@@ -73,7 +78,7 @@ impl Failover {
         self.max_faults = max_faults;
     }
 
-    /// Queues a transfer. It ends exactly once: in [`Self::handle_response`] or by [`Action::Abandon`].
+    /// Queues a transfer. It ends exactly once: in [`Self::handle_response`], by [`Action::Abandon`], or in [`Self::remove_transfer`].
     pub fn add_transfer(&mut self, submitted_at: Time, byte_size: usize) -> TransferId {
         self.add_expiring_transfer(submitted_at, Time::MAX, byte_size)
     }
@@ -87,6 +92,26 @@ impl Failover {
         byte_size: usize,
     ) -> TransferId {
         self.backlog.add_transfer(submitted_at, deadline, byte_size)
+    }
+
+    /// Iterates over the transfers that were submitted by `submitted_by` and expire by `deadline`, each
+    /// with the time of its submission.
+    pub fn iter_expiring(
+        &self,
+        submitted_by: Time,
+        deadline: Time,
+    ) -> impl Iterator<Item = (TransferId, Time)> {
+        self.backlog.iter_expiring(submitted_by, deadline)
+    }
+
+    /// Sends a transfer whose deadline has passed only `delay` after it.
+    pub fn set_expiry_delay(&mut self, delay: Duration) {
+        self.backlog.queue.expiry_delay = delay;
+    }
+
+    /// Ends a transfer whose outcome the caller has proved. Returns `false` if it has ended, or was declined.
+    pub fn remove_transfer(&mut self, id: TransferId) -> bool {
+        self.backlog.remove_transfer(id).is_some()
     }
 
     /// Returns the bytes that wait for a request. While they are between 1 and
@@ -453,7 +478,7 @@ impl Failover {
             .filter(|_| !self.selector.is_active_failed())?;
         let send_at = match self.schedule.find_send_time(submitted_at) {
             Some(send_at) if self.backlog.queue.timely_bytes >= Self::FULL_REQUEST_BYTES => {
-                send_at.min(self.linger_until)
+                send_at.min(self.linger_until.max(self.emptied_at + EARLY_SEND_INTERVAL))
             }
             Some(send_at) => send_at,
             None => self.linger_until,
@@ -508,6 +533,7 @@ impl Failover {
             self.selector
                 .expect_seal(seal_at.unwrap_or(now + slot_interval));
             if self.get_queued_bytes() == 0 && self.backlog.find_sendable_time().is_none() {
+                self.emptied_at = now;
                 self.linger_until = now + self.timing.get_linger(self.get_longest_wait());
             }
         }
