@@ -3,6 +3,7 @@
 //! Nearly every member's transfers come from one origin, which seals each once. So a member's bodies are
 //! indexed only while batches of several origins hold its transfers, or after a block skipped a duplicate.
 
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::ops::Range;
 
@@ -46,7 +47,13 @@ struct Holder {
     outcomes: Box<[Outcome]>,
 }
 
+type Holders = HashMap<HolderId, Holder>;
+
 impl Holder {
+    fn get_decisive_outcome(&self, index: usize) -> Option<Outcome> {
+        (self.outcomes.get(index).copied()).filter(|outcome| is_decisive(*outcome))
+    }
+
     fn iter_members(&self) -> impl Iterator<Item = MemberId> {
         (self.segments.chunk_by(|a, b| a.member == b.member)).map(|segments| segments[0].member)
     }
@@ -60,12 +67,15 @@ struct Member {
     unindexed: SmallVec<[HolderId; 4]>,
 }
 
-struct Copies {
-    count: u32,
-    /// The first holder, until its list of repeats has this body.
-    unlisted_holder: Option<HolderId>,
-    /// A decisive outcome: the use of its id, if it had one.
-    outcome: Option<Outcome>,
+enum Copies {
+    /// One batch has had the body, at this index. Its outcome is that batch's.
+    Sole(HolderId, u32),
+    /// The lists of repeats of this many batches have it.
+    Listed {
+        count: u32,
+        /// A decisive outcome: the use of its id, if it had one.
+        outcome: Option<Outcome>,
+    },
 }
 
 /// The indexed bodies.
@@ -77,55 +87,80 @@ struct Bodies {
 }
 
 impl Bodies {
-    fn insert_body(&mut self, holder: HolderId, id: BodyId) {
-        let copies = self.copies.entry(id).or_insert(Copies {
-            count: 0,
-            unlisted_holder: Some(holder),
-            outcome: None,
-        });
-        copies.count += 1;
-        if copies.count > 1 {
-            for holder in copies.unlisted_holder.take().into_iter().chain([holder]) {
-                self.repeats.entry(holder).or_default().push(id);
+    /// Lists the body among the repeats of its sole holder, and returns its count and its outcome.
+    fn list_body(
+        &mut self,
+        holders: &Holders,
+        id: BodyId,
+    ) -> Option<(&mut u32, &mut Option<Outcome>)> {
+        let copies = self.copies.get_mut(&id)?;
+        if let Copies::Sole(holder, index) = *copies {
+            self.repeats.entry(holder).or_default().push(id);
+            let outcome = holders[&holder].get_decisive_outcome(index as usize);
+            *copies = Copies::Listed { count: 1, outcome };
+        }
+        match copies {
+            Copies::Listed { count, outcome } => Some((count, outcome)),
+            Copies::Sole(..) => None,
+        }
+    }
+
+    /// Indexes the transfers at `indexes` of the batch `id`.
+    fn insert_bodies(&mut self, holders: &Holders, id: HolderId, indexes: Range<usize>) {
+        let holder = &holders[&id];
+        for index in indexes {
+            let body_id = to_body_id(&holder.batch.get_body_hashes()[index]);
+            if let Entry::Vacant(entry) = self.copies.entry(body_id) {
+                entry.insert(Copies::Sole(id, index as u32));
+            } else if let Some((count, outcome)) = self.list_body(holders, body_id) {
+                *count += 1;
+                merge_outcome(outcome, holder.get_decisive_outcome(index));
+                self.repeats.entry(id).or_default().push(body_id);
             }
         }
     }
 
-    fn remove_body(&mut self, id: &BodyId) {
-        let copies = self.copies.get_mut(id).expect("the body is indexed");
-        copies.count -= 1;
-        if copies.count == 0 {
-            self.copies.remove(id);
+    fn remove_body(&mut self, id: BodyId) {
+        let Entry::Occupied(mut entry) = self.copies.entry(id) else {
+            panic!("the body is not indexed");
+        };
+        match entry.get_mut() {
+            Copies::Listed {
+                count: count @ 2.., ..
+            } => *count -= 1,
+            _ => _ = entry.remove(),
         }
     }
 
     /// Records the outcomes of the transfers at `indexes` of a block's batch, which is `holder` if the index has it.
     fn record_outcomes(
         &mut self,
+        holders: &Holders,
         holder: Option<HolderId>,
-        batch: &Batch,
-        outcomes: &[Outcome],
+        (batch, outcomes): (&Batch, &[Outcome]),
         indexes: Range<usize>,
     ) {
         for index in indexes.filter(|index| is_decisive(outcomes[*index])) {
             let id = to_body_id(&batch.get_body_hashes()[index]);
-            if let Some(copies) = self.copies.get_mut(&id) {
-                if !copies.outcome.is_some_and(Outcome::uses_id) {
-                    copies.outcome = Some(outcomes[index]);
-                }
-                let other = (copies.unlisted_holder).take_if(|other| Some(*other) != holder);
-                if let Some(other) = other {
-                    self.repeats.entry(other).or_default().push(id);
-                }
+            if !matches!(self.copies.get(&id), Some(Copies::Sole(sole, _)) if Some(*sole) == holder)
+                && let Some((_, outcome)) = self.list_body(holders, id)
+            {
+                merge_outcome(outcome, Some(outcomes[index]));
             }
         }
+    }
+}
+
+fn merge_outcome(known: &mut Option<Outcome>, new: Option<Outcome>) {
+    if !known.is_some_and(Outcome::uses_id) {
+        *known = new.or(*known);
     }
 }
 
 /// No output depends on the iteration order of its maps.
 #[derive(Default)]
 pub struct CopyIndex {
-    holders: HashMap<HolderId, Holder>,
+    holders: Holders,
     members: HashMap<MemberId, Member>,
     bodies: Bodies,
     last_holder: HolderId,
@@ -168,7 +203,7 @@ impl CopyIndex {
         self.bodies.repeats.remove(&id);
         for segment in holder.segments.iter().filter(|segment| segment.is_indexed) {
             for body_hash in &holder.batch.get_body_hashes()[segment.get_indexes()] {
-                self.bodies.remove_body(&to_body_id(body_hash));
+                self.bodies.remove_body(to_body_id(body_hash));
             }
         }
         for member_id in holder.iter_members() {
@@ -191,32 +226,24 @@ impl CopyIndex {
         let unindexed =
             (self.members.get_mut(&member)).map(|state| mem::take(&mut state.unindexed));
         for id in unindexed.unwrap_or_default() {
-            let Some(Holder {
-                batch,
-                segments,
-                outcomes,
-                ..
-            }) = self.holders.get_mut(&id)
-            else {
-                continue;
-            };
+            let segments =
+                (self.holders.get_mut(&id)).map_or(&mut [][..], |holder| &mut holder.segments);
             let first = segments.partition_point(|segment| segment.member < member);
-            for segment in (segments[first..].iter_mut()).take_while(|item| item.member == member) {
+            let segments = (segments[first..].iter_mut()).take_while(|item| item.member == member);
+            let mark_indexed = |segment: &mut Segment| {
                 segment.is_indexed = true;
-                for body_hash in &batch.get_body_hashes()[segment.get_indexes()] {
-                    self.bodies.insert_body(id, to_body_id(body_hash));
-                }
-                if !outcomes.is_empty() {
-                    (self.bodies).record_outcomes(Some(id), batch, outcomes, segment.get_indexes());
-                }
+                segment.get_indexes()
+            };
+            for indexes in Vec::from_iter(segments.map(mark_indexed)) {
+                self.bodies.insert_bodies(&self.holders, id, indexes);
             }
         }
     }
 
-    /// Keeps room for a quarter more.
+    /// Keeps room for half as much again, so that a steady load rehashes nothing.
     pub fn release_spare_memory(&mut self) {
         let copies = &mut self.bodies.copies;
-        copies.shrink_to(copies.len() * 5 / 4);
+        copies.shrink_to(copies.len() * 3 / 2);
         self.bodies.repeats.shrink_to_fit();
         self.holders.shrink_to(2 * self.holders.len());
         self.members.shrink_to(2 * self.members.len());
@@ -229,20 +256,31 @@ impl CopyIndex {
         batch: &Batch,
         outcomes: &[Outcome],
     ) {
-        if holder.is_none() || outcomes.contains(&Outcome::Duplicate) {
+        let duplicate_ranges = batch.iter_member_ranges().filter(|(_, indexes)| {
+            holder.is_none() || outcomes[indexes.clone()].contains(&Outcome::Duplicate)
+        });
+        duplicate_ranges.for_each(|(member, _)| self.index_member(member));
+        let Some(id) = holder else {
             for (member, indexes) in batch.iter_member_ranges() {
-                if self.members.contains_key(&member)
-                    && (holder.is_none() || outcomes[indexes.clone()].contains(&Outcome::Duplicate))
-                {
-                    self.index_member(member);
-                    (self.bodies).record_outcomes(holder, batch, outcomes, indexes);
+                if self.members.contains_key(&member) {
+                    (self.bodies).record_outcomes(&self.holders, None, (batch, outcomes), indexes);
                 }
             }
-        }
-        if let Some(state) = holder.and_then(|id| self.holders.get_mut(&id)) {
-            state.outcomes = outcomes.into();
-            for segment in state.segments.iter().filter(|segment| segment.is_indexed) {
-                (self.bodies).record_outcomes(holder, batch, outcomes, segment.get_indexes());
+            return;
+        };
+        (self
+            .holders
+            .get_mut(&id)
+            .expect("the batch is in the index"))
+        .outcomes = outcomes.into();
+        if self.bodies.repeats.contains_key(&id) {
+            for segment in self.holders[&id]
+                .segments
+                .iter()
+                .filter(|segment| segment.is_indexed)
+            {
+                let indexes = segment.get_indexes();
+                (self.bodies).record_outcomes(&self.holders, holder, (batch, outcomes), indexes);
             }
         }
     }
@@ -264,7 +302,12 @@ impl CopyIndex {
 
     /// Returns the decisive outcome of an indexed body, for as long as a batch holds it.
     pub fn get_outcome(&self, id: &BodyId) -> Option<Outcome> {
-        self.bodies.copies.get(id)?.outcome
+        match self.bodies.copies.get(id)? {
+            Copies::Sole(holder, index) => {
+                self.holders[holder].get_decisive_outcome(*index as usize)
+            }
+            Copies::Listed { outcome, .. } => *outcome,
+        }
     }
 
     /// Counts the transfers of a batch that a block has decided through another batch.

@@ -54,7 +54,7 @@ impl Run {
         {
             (byte_size, item_count) = (byte_size + next.byte_size, item_count + 1);
         }
-        let batch = Batch::decode(Bytes::copy_from_slice(&input[..byte_size]))?;
+        let batch = Batch::decode_part(Bytes::copy_from_slice(&input[..byte_size]))?;
         *input = &input[byte_size..];
         if first.is_run && batch.iter_member_ranges().nth(1).is_some() {
             let transfers = Vec::from_iter(batch.iter().map(TransferRef::to_transfer));
@@ -153,7 +153,7 @@ impl Run {
 
 impl PartialEq for Run {
     fn eq(&self, other: &Self) -> bool {
-        self.0.batch == other.0.batch
+        self.as_bytes() == other.as_bytes()
     }
 }
 

@@ -122,16 +122,18 @@ fn remove_waiting(
     }
     let (mut waiting, mut held) = (Selection::default(), Selection::default());
     if copies.is_member_indexed(member) {
-        let is_used = |id: &_| copies.get_outcome(id).is_some_and(Outcome::uses_id);
-        queued.remove_selection(queued.select_bodies(is_used));
+        let copied = queued.select_bodies(|id| copies.contains_body(id));
+        let get_outcome = |index| copies.get_outcome(&queued.get_body_id(index));
         // A skipped body was submitted again to prove its outcome, which needs another block.
-        waiting = queued.select_bodies(|id| copies.get_outcome(id).is_some());
+        waiting = copied.filter(|index| get_outcome(index).is_some());
+        let used = waiting.filter(|index| get_outcome(index).is_some_and(Outcome::uses_id));
+        queued.remove_selection(used);
         // Other validators may lack the batch of an unreachable origin.
         let mut others = copies
             .iter_origins(member)
             .filter(|origin| *origin != own_origin);
         if !queued.was_deferred && others.any(|origin| origin.is_none_or(request.is_reachable)) {
-            held = queued.select_bodies(|id| copies.contains_body(id));
+            held = copied;
         }
     }
     waiting = waiting
