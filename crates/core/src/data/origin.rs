@@ -9,7 +9,7 @@ use std::sync::Arc;
 use delmora_mempool::{Backlog, RestoredTransfers, Run};
 use delmora_types::{Configuration, Slot, find_invalid};
 
-use super::credit::{CREDIT_BLOCKS, to_undelayed_bytes};
+use super::credit::get_max_usage_bytes;
 use super::records::Records;
 use super::seal_clock::SealClock;
 use crate::context::Context;
@@ -61,12 +61,12 @@ pub(crate) struct Origin {
 impl Origin {
     pub fn new(context: &Context) -> Self {
         let committee = context.get_committee(context.chain.get_finalized().next());
-        let credit_bytes = CREDIT_BLOCKS * context.get_parameters().max_block_bytes;
+        let usage_bytes = get_max_usage_bytes(context.get_parameters().max_block_bytes);
         Self {
             records: Records::default(),
             committee: committee.clone(),
             restored_through: None,
-            backlog: Backlog::new(committee, to_undelayed_bytes(credit_bytes)),
+            backlog: Backlog::new(committee, usage_bytes),
             sealed: Vec::new(),
             clock: SealClock::default(),
             resent_at: None,

@@ -84,18 +84,18 @@ impl Deferrals {
         (member.flat_map(|member| &member.deferred)).map(|(_, queued)| queued)
     }
 
-    /// Forgets the co-holders that are unreachable or have sealed nothing since `missed_ms`. Removes the
+    /// Forgets the co-holders for which `is_sealing` is false, or that have sealed nothing since `missed_ms`. Removes the
     /// transfers that were deferred before `expired_ms` or after `future_ms`, those from before `missed_ms`
     /// that have no co-holder, and those that have waited for a fraction of the time to their deadline.
     pub fn take_due_parts(
         &mut self,
         times: DeferralTimes,
-        is_reachable: impl Fn(ValidatorIndex) -> bool,
+        is_sealing: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<Queued> {
         let mut due = Vec::new();
         self.members.retain(|_, member| {
             (member.co_holders)
-                .retain(|origin, seen_ms| *seen_ms > times.missed_ms && is_reachable(*origin));
+                .retain(|origin, seen_ms| *seen_ms > times.missed_ms && is_sealing(*origin));
             let is_shared = !member.co_holders.is_empty();
             let due_ms = if is_shared {
                 times.expired_ms

@@ -43,11 +43,11 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// `undelayed_bytes` is the argument of [`Self::close_block`] until the first block.
-    pub fn new(configuration: &Configuration, undelayed_bytes: usize) -> Self {
+    /// `usage_bytes` is the argument of [`Self::close_block`] until the first block.
+    pub fn new(configuration: &Configuration, usage_bytes: usize) -> Self {
         Self {
             configuration: configuration.clone(),
-            queues: Queues::new(MemberUsage::new(undelayed_bytes)),
+            queues: Queues::new(MemberUsage::new(usage_bytes)),
             deferrals: Deferrals::default(),
             sealed: Vec::new(),
             unsealed_bodies: HashMap::default(),
@@ -230,18 +230,18 @@ impl Backlog {
 
     /// Ends the work on the block of `slot`. It queues again the transfers of the batches that `find_lost` names,
     /// and those whose deferral has ended. `find_lost` also tells whether only the batch's digest was at fault.
-    /// Members share `undelayed_bytes` of usage before they are bulk.
+    /// Members share `usage_bytes` before they are bulk. Only an origin that `is_sealing` a backlog stays a co-holder.
     pub fn close_block(
         &mut self,
         slot: Slot,
-        undelayed_bytes: usize,
+        usage_bytes: usize,
         times: DeferralTimes,
-        is_reachable: impl Fn(ValidatorIndex) -> bool,
+        is_sealing: impl Fn(ValidatorIndex) -> bool,
         find_lost: impl Fn(&Hash) -> Option<bool>,
     ) {
-        let mut parts = self.deferrals.take_due_parts(times, is_reachable);
+        let mut parts = self.deferrals.take_due_parts(times, is_sealing);
         let usage = &mut self.queues.usage;
-        usage.close_block(undelayed_bytes);
+        usage.close_block(usage_bytes);
         self.sealed.retain_mut(|sealed| {
             sealed.parts.retain(|queued| !queued.is_empty());
             let Some(is_digest_retired) = find_lost(&sealed.digest) else {

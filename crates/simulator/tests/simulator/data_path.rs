@@ -106,6 +106,16 @@ fn blocks_stay_full_of_new_transfers_while_a_retry_storm_clears() -> Verdict {
     Ok(())
 }
 
+/// Banks' late resends reach origins that no longer have a backlog. Blocks must not stay empty while
+/// other origins defer to those.
+#[test]
+fn deferrals_end_with_the_backlog_of_a_retry_storm() -> Verdict {
+    let report = require_targets(&parse_options("retry-storm --outage-s 20 --duration-s 30"))?;
+    assert!(report.backlog_cleared_ms.unwrap() <= 5_000, "{report}");
+    assert!(report.repeated_share <= 0.025, "{report}");
+    Ok(())
+}
+
 /// Single signatures would fill the blocks at 4,000 transfers a second.
 #[test]
 fn bundles_carry_more_than_the_capacity_of_single_signatures() -> Verdict {

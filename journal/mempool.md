@@ -1,0 +1,106 @@
+# The mempool: runs, the index of copies, the credit and backlogs
+
+All figures are from a shared 32-core AMD EPYC without AVX-512, at load averages of 50 to 230. Simulator runs are deterministic; lists give one run for each seed.
+
+## Problem
+
+A transfer cost its origin 12 us, four times what it cost a replica. The API and the core each kept a copy of it with its Merkle path, hashed it and entered it in their own tables, and
+the core hashed it again for its batch. Every validator also entered every body in `CopyIndex` (0.7 us). The simulator ran a model of the API's table.
+
+## Runs
+
+The unit is now the *run*: a bundle's transfers, or up to 128 singles of one debtor. It is decoded and hashed once, and shared by the pending table, the WAL record and the backlog. A batch is a concatenation.
+
+| Question | Options | Choice |
+|---|---|---|
+| Lookups by key | An index of runs alone cannot answer `pending` for an id, or see one body in two bundles | One 28-byte entry for each transfer, without an allocation |
+| When the quota ends | The core reported released bytes for each member, which needed a pass over all transfers in each block. With runs, one undecided transfer pins a whole run, so a charge for each transfer bounds nothing | A drop guard in the run |
+| Where batches are sealed | The design had a thread of its own. It would need a second view of the pool's copies, and asynchronous WAL renewals before each prune | The core owns the `Backlog`, and works on runs |
+| Turns | Deficit round robin spins 400 rounds for a run of 25 kB | Start-time fair queuing |
+
+**A departure from the design:** the consensus thread still copies each own transfer once, hashes its batch's tree and reads its deadline. In a profile of an origin at 60,000 bundled transfers a second from 8 banks,
+those symbols took 2.6% of the process, about 0.2 us a transfer, and the whole thread 13%. That run cost 5.6 us more for each own transfer than on a replica, of which the HTTP and admission threads took most.
+The table and the backlog landed together with the API's change, so they have no figure of their own.
+
+## The index of copies
+
+| Option | Result |
+|---|---|
+| One entry for each bundle | Misses singles, subsets and bundles that are signed again; not built |
+| Only members whose transfers the pool has from two origins, or after a duplicate in a block (chosen) | No entry in a healthy network. `repeat-flooder` at 31 validators gave the same figures as a full index in four of five seeds |
+
+It misses the first repeats of one origin, such as those that it seals again after a restart. Failovers of large banks still index their last seconds; at 400,000 to 600,000 transfers a second
+that was half of the consensus thread. A body with one copy now takes its outcome from its batch, which saves one of three passes. That gain is not measured.
+
+## The credit under CPU saturation (KB15)
+
+`simulate bench saturation --machine-costs --validators 16`, most runs cut to 24 s. `X` is the bytes that the workers verify in a slot when all are busy. The last column is the highest goodput of the surges.
+
+| Variant | Small banks' p99, s | Transfers a second |
+|---|---|---|
+| Release 0.4.0; with runs and windows | 8.4; 9.4 and 10.5 | 27,900; 27,600 and 28,100 |
+| `max_block_bytes` of 1.1 or 1.25 MB, as an oracle | 6.9; 6.9 | 23,000; 27,100 |
+| Blocks limited to 0.7 X, a credit of six of them | 8.1 | 21,900 |
+| The same, and members take turns by their bytes in recent blocks | 9.7 | 21,800 |
+| Blocks of 0.85 X; a credit of six or of four | 8.5; 5.0 | 24,100; 23,800 |
+| Blocks of X, a credit of four | 5.2 | 27,200 |
+| No limit on blocks, a credit of 2 X | 4.6 | 26,300 |
+| No limit on blocks, a credit of 3 X (chosen), in the short and the whole run | 3.5; 3.7 | 27,300; 26,700 |
+| The same with a floor of four blocks' throughput | 4.4 | 27,700 |
+| The same, and pools accept in proportion | 3.7 | 26,700 |
+
+From the second variant with 0.85 X on, members share the whole credit before they are bulk, not a third.
+
+- **A wrong guess** was that a block limit would make saturation look like `overload`. Consensus did stay at 360 ms, but the queue only moved into the pool, where one large member's batch blocks its origin's later ones.
+- **Finalized bytes alone cannot size the credit.** A multiple of them fixes the latency, so the throughput collapses wherever a slot takes longer for another reason, such as slow disks. They are the floor, and the CPU's rate the total.
+- **Flooders** do not lower `X` by keeping the workers busy, unlike the rule that release 0.4.0 removed. `transfer-flooder,false-demand` with eight times the CPU costs has a settled p99 of 3.7 s against 4.5 s, and a maximum of 10.6 against 9.3 s.
+- **The cost:** at `healthy --cpu-cost-factor 20 --validators 13`, just past saturation, the small banks' p99 falls from 4.4 to 2.1 s, and that of all transfers rises from 4.1 to 6.1 s.
+
+**The target of 1.5 s is missed.** At ten times the load a small bank waits 1.2 s for admission, which the simulator runs only when no job does, 0.3 s for a seal, 0.4 s for a proposal and 0.7 s for the block (medians).
+With admission at 4 us a transfer instead of the simulator's 20, the p99 is 2.4 s. The small banks then offer 67 to 155 transfers a second each, against a max-min share of about 130,
+and origins get equal shares although they have different numbers of banks. Weighting origins by their members would give front-runners more, and was not built.
+
+## Slow disks (KB14)
+
+`halt --outage-s 20 --rate 2400 --max-block-bytes 400000`, seeds 2 to 4: the slowest transfer, in seconds.
+
+| Variant | 7 validators, fsyncs of 250 ms | 16, 250 ms | 10, 500 ms |
+|---|---|---|---|
+| Unchanged | 27.9, 25.8, 28.8 | 27.3, 29.6, 29.3 | 32.2, 39.2, 34.3 |
+| Proposed batches use up to two thirds less credit | 25.3, 28.3, 28.3 | 27.4, 28.8, 27.6 | 32.4, 33.5, 31.8 |
+| An origin seals 1.1 times its share of a block for each target | 28.2, 25.7, 28.7 | 29.8, 27.3, 28.4 | 32.1, 32.0, 31.3 |
+| Both | 27.2, 27.5, 25.8 | 27.8, 27.1, 29.8 | 34.5, 32.3, 31.0 |
+
+Neither is kept. With both, blocks are nearly full while a backlog waits, and with fsyncs of 1.4 s the goodput rises only from 34 to 37% of the capacity. So the credit is not the limit, but the rate of slots:
+eight are active (D1), each needs three fsyncs in a row, and at 500 ms 95 of 232 slots missed view 0.
+
+## Spare room while a backlog waits
+
+A trace of `retry-storm` showed 3 s of nearly empty blocks, while 2 to 4 MB were deferred for co-holders that did not hold them. Single resends kept renewing those co-holders.
+Half of the repeats came from the first burst after the halt, whose batches filled spare bytes although most of their transfers were in other batches.
+
+`retry-storm --validators 16 --rate 4500 --max-block-bytes 600000 --machine-costs`, seeds 1 to 3:
+
+| Variant | Cleared, s | Repeats, % |
+|---|---|---|
+| Before | 6.5, 7.7, 8.2 | 4.6, 4.3, 3.4 |
+| A co-holder must have a backlog in the pool | 4.4, 4.3, 4.8 | 6.0, 4.9, 4.0 |
+| Also, spare bytes only for batches with under a half of repeats | 4.3, 4.4, 4.9 | 3.8, 3.3, 2.9 |
+| Under a quarter (chosen) | 4.8, 4.3, 5.0 | 1.7, 1.5, 1.7 |
+| None | 4.8, 4.6, 5.2 | 1.0, 1.3, 1.1 |
+
+That limit applies only while the proposer is behind, or to a penalized origin, since after a failover the rest of a refused batch would wait for two more seals.
+The settled p99 of `repeat-flooder,silent-relay,abstainer,premature-timeouts` at 31 validators, seeds 1 to 5, in ms:
+
+| Build | |
+|---|---|
+| Release 0.4.0 | 1,855, 1,549, 1,528, 1,537, 1,002 |
+| With runs and windows | 1,501, 1,605, 1,503, 1,411, 1,687 |
+| Also the failure detector and even relays | 2,209, 1,826, 2,510, 1,415, 1,738 |
+| Also this section | 1,487, 1,567, 1,739, 1,604, 1,564 |
+
+A wrong guess was that its tail is batches that silent relays drop. Sending every batch of an origin that has resent to the proposer too gave 1,324 to 1,906, sending an omitted batch
+to all peers 1,364 to 2,398, and doing that one block earlier 1,444 to 3,637. None is kept.
+
+At 100 validators `retry-storm` now clears in 7.7 s with 1.0% of repeats, against 7.9 s and 2.2%. `fallback-storm` clears in 4.3 s, which misses 4 s. The first nine blocks take 1.5 s and are a third full, since they are proposed before the origins' credit has crossed the links of 300 Mbit/s.
+With exactly a quorum (13 validators, a halt of 20 s) the backlog clears in 3.8 s, and 30 of the 36 blocks after the first nine are over 90% full.
