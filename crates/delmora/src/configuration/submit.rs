@@ -191,8 +191,18 @@ pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
     })
 }
 
-/// Fails unless `address` accepts a connection.
-async fn probe_address(address: &str) -> Result<()> {
+/// Fails unless `address` accepts a connection, and belongs to no validator but that of `secret_key`.
+/// The chain allows a duplicate, since a faulty validator could otherwise block another's move.
+async fn probe_address(client: &Client, address: &str, secret_key: &SecretKey) -> Result<()> {
+    let configuration = client.fetch_configuration().await?;
+    if let Some(owner) = configuration.get_validators().iter().find(|validator| {
+        validator.address == address && validator.public_key != secret_key.get_public_key()
+    }) {
+        bail!(
+            "{address} is the address of validator {}, so nothing was changed; correct it, or pass --skip-probe",
+            owner.index
+        );
+    }
     let connecting = tokio::time::timeout(PROBE_TIMEOUT, tokio::net::TcpStream::connect(address));
     let result = connecting
         .await
@@ -207,7 +217,7 @@ pub fn run_set_address(arguments: AddressArguments) -> Result<()> {
     let secret_key = SecretKey::load(&arguments.key_file)?;
     print_activations(&arguments.network.load_network()?, 0, async |client| {
         if !arguments.skip_probe {
-            probe_address(&arguments.address).await?;
+            probe_address(&client, &arguments.address, &secret_key).await?;
         }
         Ok(client
             .set_validator_address(&secret_key, &arguments.address)
