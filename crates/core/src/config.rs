@@ -39,6 +39,10 @@ pub enum BatchRouting {
 pub enum Mutation {
     /// V1: messages leave before their fsync.
     SendBeforeSync,
+    /// V7: a restarted leader proposes in a view that it has reserved.
+    ForgetReservation,
+    /// V7: a proposal leaves before its reservation's fsync.
+    TrustUnsyncedReservation,
     /// V2: proposals ignore the highest lock.
     IgnoreHighestLock,
     /// V4, L2, C2: the current view stays open after its timeout.

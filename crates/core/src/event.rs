@@ -20,6 +20,7 @@ pub enum Event {
     EnteredCoinView,
     ProposedFreshBlock,
     ProposedLockedBlock,
+    ProposedBeforeSync,
     LockAdopted,
     TimedOutByDeadline,
     TimedOutEarly,

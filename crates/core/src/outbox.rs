@@ -140,6 +140,24 @@ impl Outbox {
         });
     }
 
+    /// V7: sends a proposal whose reservation is on disk, after the watermark that covers that (R6).
+    pub fn send_reserved(&mut self, recipients: Vec<ValidatorIndex>, message: Message) {
+        if let Some(watermark) = self.durable_watermark {
+            self.send_message(recipients.clone(), Message::Watermark(watermark));
+        }
+        self.send_message(recipients, message);
+        self.require_sync();
+    }
+
+    /// Returns the fsync request that will cover the records logged so far.
+    pub fn get_next_sync(&self) -> SyncId {
+        SyncId(self.last_sync.0 + 1)
+    }
+
+    pub fn is_synced(&self, id: SyncId) -> bool {
+        id <= self.last_sync && (self.pending_syncs.front()).is_none_or(|pending| id < pending.id)
+    }
+
     pub fn require_sync(&mut self) {
         self.is_sync_required = true;
     }

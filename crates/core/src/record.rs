@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_mempool::Run;
-use delmora_types::{Batch, CommitCertificate, Manifest, Slot, ValidatorIndex};
+use delmora_types::{Batch, CommitCertificate, Manifest, Slot, ValidatorIndex, View};
 
 use crate::message::{
     Certificate, Decision, Position, Proposal, Timeout, TimeoutCertificate, Vote, Watermark,
@@ -43,6 +43,12 @@ pub enum Record {
     PeerWatermarks(Vec<(ValidatorIndex, Watermark)>),
     /// Release 0.4.0 cannot read it.
     Override(FloorOverride),
+    /// This validator may send a proposal for the view before its record is on disk (V7). Only
+    /// slots of protocol version 4 have it, since release 0.4.0 cannot read it.
+    Reservation {
+        slot: Slot,
+        view: View,
+    },
 }
 
 impl Record {

@@ -67,6 +67,13 @@ fn list_remote_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> 
     recipients
 }
 
+/// Returns all peers, in the order in which a quorum answers soonest.
+fn list_voters(context: &Context) -> Vec<ValidatorIndex> {
+    let mut recipients = context.get_all_peers();
+    context.peers.sort_by_urgency(&mut recipients, true);
+    recipients
+}
+
 impl Router {
     /// Returns the recipients of this validator's votes, timeouts and coin shares for `slot`.
     pub fn get_vote_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
@@ -129,11 +136,8 @@ impl Router {
         emission: Emission,
     ) {
         match emission {
-            Emission::ToAll(message) => {
-                let mut recipients = context.get_all_peers();
-                context.peers.sort_by_urgency(&mut recipients, true);
-                outbox.send_after_sync(recipients, message);
-            }
+            Emission::ToAll(message) => outbox.send_after_sync(list_voters(context), message),
+            Emission::Reserved(message) => outbox.send_reserved(list_voters(context), message),
             Emission::ToProposer(proposer, message) => {
                 outbox.send_after_sync(vec![proposer], message)
             }

@@ -167,6 +167,14 @@ mod tests {
         );
     }
 
+    #[test]
+    fn the_encoding_of_a_reservation_is_unchanged() {
+        let (slot, view) = (Slot(1), View(2));
+        let mut encoding = Vec::new();
+        Payload::Record(Record::Reservation { slot, view }).encode(&mut encoding);
+        assert_eq!(encoding, [13, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 2]);
+    }
+
     /// The sample data directories lack the records of a fallback, so every kind is pinned here.
     #[test]
     fn version_1_encodings_are_unchanged() {

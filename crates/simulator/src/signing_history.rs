@@ -27,8 +27,10 @@ enum Content {
 
 #[derive(Default)]
 struct SlotHistory {
-    /// Signatures that reached their signer's disk.
+    /// Signatures that reached their signer's disk, and proposals that were sent under a reservation.
     signatures: BTreeMap<(ValidatorIndex, View, Kind), Content>,
+    /// Reservations (V7) that reached their leader's disk.
+    reservations: BTreeSet<(ValidatorIndex, View)>,
     timed_out_views: BTreeMap<ValidatorIndex, View>,
     voters: BTreeMap<(View, VoteKind, Hash), ValidatorSet>,
     prepared_blocks: BTreeSet<(View, Hash)>,
@@ -163,6 +165,11 @@ impl SigningHistory {
                     proposal.get_view(),
                     (Kind::Proposal, content),
                 )
+            }
+            Record::Reservation { slot, view } if *slot > self.pruned_through => {
+                let history = self.slots.entry(*slot).or_default();
+                history.reservations.insert((signer, *view));
+                Ok(())
             }
             Record::Timeout(timeout) => self.check_signature(
                 chain,
@@ -389,6 +396,12 @@ impl SigningHistory {
                 .map(|(lock_view, _)| (Kind::Timeout, Content::LockView(*lock_view))),
             _ => describe_signature(message),
         };
+        if let Some(signature @ (Kind::Proposal, _)) = signature
+            && (self.slots.get(&slot))
+                .is_some_and(|history| history.reservations.contains(&(sender, view)))
+        {
+            return self.check_signature(chain, sender, slot, view, signature);
+        }
         let Some((kind, content)) = signature.filter(|_| self.is_intact(sender, slot)) else {
             return Ok(());
         };

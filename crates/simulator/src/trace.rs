@@ -99,6 +99,7 @@ pub(crate) fn describe_record(record: &Record) -> String {
         Record::Entry(entry) => describe_message(&Message::TimeoutCertificate(entry)),
         Record::Decision(decision) => describe_message(&Message::Decision(decision)),
         Record::Commit(certificate) => describe_message(&Message::Certificate(certificate.into())),
+        Record::Reservation { slot, view } => format!("reservation slot={slot} view={view}"),
         Record::Override(record) => format!("{record:?}"),
         Record::Rejoin(state) => format!("{state:?}"),
         Record::PeerWatermarks(watermarks) => format!("peer_watermarks count={}", watermarks.len()),

@@ -1,8 +1,8 @@
-//! Proposing (V2) and preparing (V4), which are the same in every view.
+//! Proposing (V2, V7) and preparing (V4), which are the same in every view.
 
 use delmora_types::Manifest;
 
-use super::{Candidate, Instance};
+use super::{Candidate, Instance, Reservation};
 use crate::agreement::Emission;
 use crate::chain::Schedule;
 use crate::context::Context;
@@ -13,6 +13,21 @@ use crate::timers::{SlotTimer, Timer};
 use crate::{Event, Message, Mutation, Record, Stage, timing};
 
 impl Instance {
+    /// V7: reserves the current view of the next slot to become active. The record shares the fsync
+    /// of the previous slot's votes.
+    pub(super) fn reserve_view(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.slot == context.pipeline.last_active.next()
+            && self.current.reservation.is_none()
+            && self.current.own_proposal.is_none()
+            && self.is_open(context)
+            && context.get_committee(self.slot).get_protocol_version() >= 4
+        {
+            let (slot, view) = (self.slot, self.view);
+            context.log_signed(outbox, slot, Record::Reservation { slot, view });
+            self.current.reservation = Some(Reservation::Logged(outbox.get_next_sync()));
+        }
+    }
+
     /// V2. The caller has checked that this validator is an eligible proposer.
     pub(super) fn propose_block(
         &mut self,
@@ -23,6 +38,7 @@ impl Instance {
     ) {
         let timer = Timer::Slot(self.slot, SlotTimer::Propose);
         if self.current.own_proposal.is_some()
+            || self.current.reservation == Some(Reservation::Restored)
             || !self.is_open(context)
             || outbox
                 .timers
@@ -75,10 +91,17 @@ impl Instance {
             self.slot,
             Record::Proposal(Box::new(proposal.clone())),
         );
-        self.emissions
-            .push(Emission::ToAll(Message::Proposal(Box::new(
-                proposal.clone(),
-            ))));
+        let message = Message::Proposal(Box::new(proposal.clone()));
+        self.emissions.push(match self.current.reservation {
+            Some(Reservation::Logged(id))
+                if outbox.is_synced(id)
+                    || (context.config).is_mutated(Mutation::TrustUnsyncedReservation) =>
+            {
+                outbox.count_event(Event::ProposedBeforeSync);
+                Emission::Reserved(message)
+            }
+            _ => Emission::ToAll(message),
+        });
         self.handle_proposal(context, store, outbox, context.own_index, &proposal);
         self.current.own_proposal = Some(proposal);
     }

@@ -2,7 +2,7 @@
 
 use delmora_types::{ValidatorIndex, View};
 
-use super::{Instance, get_sole_recipient};
+use super::{Instance, Reservation, get_sole_recipient};
 use crate::context::Context;
 use crate::data::DataStore;
 use crate::message::{Lock, VoteKind};
@@ -145,6 +145,11 @@ impl Instance {
             }
             Record::Proposal(proposal) if proposal.get_view() == self.view => {
                 self.current.own_proposal = Some(*proposal);
+            }
+            Record::Reservation { view, .. }
+                if view == self.view && !context.config.is_mutated(Mutation::ForgetReservation) =>
+            {
+                self.current.reservation = Some(Reservation::Restored);
             }
             Record::Vote(vote) => {
                 _ = self

@@ -197,6 +197,7 @@ fn get_slot(record: &Record) -> Option<Slot> {
         Record::Entry(certificate) => Some(certificate.slot),
         Record::Decision(decision) => Some(decision.certificate.statement.slot),
         Record::Commit(certificate) => Some(certificate.slot),
+        Record::Reservation { slot, .. } => Some(*slot),
         Record::Submitted(_)
         | Record::Batch(..)
         | Record::Rejoin(_)

@@ -87,6 +87,24 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Invariant::Validity,
         ),
         Mutation::SendBeforeSync => (Detector::Seeds, Invariant::PersistBeforeSend),
+        Mutation::ForgetReservation => (
+            Detector::Schedule(cut_the_power_of_a_leader_before_its_proposal_is_on_disk),
+            Invariant::SingleSignature,
+        ),
+        Mutation::TrustUnsyncedReservation => (
+            Detector::Schedule(|scenario| {
+                let mut simulation = start_network(scenario, 2_000)?;
+                let (validators, delay_ms) = (simulation.get_all(), 400);
+                simulation.run_with_fault(
+                    Fault::SlowDisk {
+                        validators,
+                        delay_ms,
+                    },
+                    3_000,
+                )
+            }),
+            Invariant::PersistBeforeSend,
+        ),
         Mutation::IgnoreHighestLock | Mutation::LockNonWinner | Mutation::RankNoLockAsViewZero => {
             (Detector::Seeds, Invariant::Agreement)
         }
@@ -273,6 +291,30 @@ fn restart_coin_view_proposer(scenario: Scenario) -> Verdict {
     simulation.run_with_fault(Fault::Crash(proposer, Crash::Kill), 500)?;
     simulation.end_fault(hold)?;
     simulation.require_progress(all - faulty)
+}
+
+/// View 0 stays open while its leader restarts.
+fn cut_the_power_of_a_leader_before_its_proposal_is_on_disk(scenario: Scenario) -> Verdict {
+    let mut simulation = start_network(scenario, 2_000)?;
+    let (all, slot) = (simulation.get_all(), simulation.get_tip() + 4);
+    let leader = simulation.get_leader(slot, 0);
+    simulation.run_until("the previous slot is finalized", 2_000, |simulation| {
+        simulation.get_lowest_finalized(all).next() == slot
+    })?;
+    let selector = Selector::new(&[PrepareVote, Timeout]);
+    simulation.start_fault(drop_selected(all, all, selector))?;
+    let slow_disk = simulation.start_fault(Fault::SlowDisk {
+        validators: leader.into(),
+        delay_ms: 1_000,
+    })?;
+    simulation.run_until("the leader proposes", 400, |simulation| {
+        simulation.get_highest_signed(leader) == slot
+    })?;
+    let crash = simulation.start_fault(Fault::Crash(leader.into(), Crash::PowerLoss))?;
+    simulation.end_fault(slow_disk)?;
+    simulation.end_fault(crash)?;
+    simulation.run_for(3_000)?;
+    simulation.require_full_recovery()
 }
 
 /// View 0 stays open while its leader loses its disk and returns.
