@@ -1,6 +1,6 @@
 //! Operators: they approve and submit changes, and act on validators that have retired (G1-G5).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use delmora_core::{Input, Message, Retirement};
@@ -44,6 +44,8 @@ pub enum PlannedChange {
         import_allowance: u64,
     },
     MoveValidator,
+    /// Prefers leaders in the first two regions.
+    SetLeaderRegions,
     /// Adds the next unused validators, and removes random ones.
     ReplaceValidators {
         added_count: usize,
@@ -168,6 +170,9 @@ impl Simulation {
             );
             changes.insert(self.random.random_range(0..=changes.len()), change);
         }
+        if self.scenario.protocol_version == 4 && self.scenario.seed.is_multiple_of(2) {
+            changes.insert(0, PlannedChange::SetLeaderRegions);
+        }
         if self.scenario.protocol_version == 3 {
             let index = self.random.random_range(0..=changes.len());
             changes.insert(index, PlannedChange::RaiseProtocolVersion);
@@ -247,6 +252,12 @@ impl Simulation {
                 quota: Some(quota),
                 import_allowance: Some(import_allowance),
             },
+            PlannedChange::SetLeaderRegions => {
+                let validators = latest.get_validators().iter();
+                let regions = BTreeSet::from_iter(validators.map(|info| info.region.clone()));
+                let regions = regions.into_iter().take(2).collect();
+                Operation::SetLeaderRegions { regions }
+            }
             PlannedChange::RemoveValidator(index) => Operation::RemoveValidator { index },
             PlannedChange::ReplaceAllWithMargin(fault_margin) => {
                 let mut operations = self.choose_operations(PlannedChange::ReplaceValidators {

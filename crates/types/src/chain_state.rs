@@ -549,6 +549,7 @@ impl ChainState {
             governance,
             ..self.clone()
         };
+        (operations.iter()).for_each(|operation| state.leaders.execute_operation(operation));
         state.leaders.append_block(
             state
                 .governance

@@ -1,10 +1,12 @@
 //! The leaders of each slot (S6). See `journal/leader-selection.md`.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::governance::Operation;
 use crate::legacy::ProtocolVersion;
 use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
 
@@ -61,21 +63,50 @@ struct SlotLeaders(
 );
 
 /// The leaders of the `window` slots after a finalized one. They depend only on the headers through it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderSchedule {
+    /// See [`Operation::SetLeaderRegions`].
+    preferred_regions: Vec<String>,
     finalized: Slot,
-    #[borsh(
-        serialize_with = "codec::write_list",
-        deserialize_with = "codec::read_list"
-    )]
     slots: Vec<SlotLeaders>,
     failed: FailedLeaders,
+}
+
+/// It precedes the preferred regions, if there are any, in place of the finalized slot. Earlier
+/// protocol versions have no such list.
+const REGIONS_MARKER: Slot = Slot(u64::MAX);
+
+impl BorshSerialize for LeaderSchedule {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.preferred_regions.is_empty() {
+            (REGIONS_MARKER, &self.preferred_regions).serialize(writer)?;
+        }
+        self.finalized.serialize(writer)?;
+        codec::write_list(&self.slots, writer)?;
+        self.failed.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for LeaderSchedule {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (preferred_regions, finalized) = match Slot::deserialize_reader(reader)? {
+            REGIONS_MARKER => BorshDeserialize::deserialize_reader(reader)?,
+            finalized => (Vec::new(), finalized),
+        };
+        Ok(Self {
+            preferred_regions,
+            finalized,
+            slots: codec::read_list(reader)?,
+            failed: FailedLeaders::deserialize_reader(reader)?,
+        })
+    }
 }
 
 impl LeaderSchedule {
     /// Returns the schedule after `finalized`, which is slot 0 or a slot of protocol version 1.
     pub fn new(configuration: &Configuration, finalized: Slot) -> Self {
         let mut schedule = Self {
+            preferred_regions: Vec::new(),
             finalized,
             slots: Vec::new(),
             failed: FailedLeaders::default(),
@@ -92,6 +123,13 @@ impl LeaderSchedule {
         index
             .and_then(|index| self.slots.get(usize::try_from(index).ok()?))
             .map_or(&[], |leaders| &leaders.0)
+    }
+
+    /// Applies `operation` to the slots that are drawn from now on, if it concerns leaders.
+    pub fn execute_operation(&mut self, operation: &Operation) {
+        if let Operation::SetLeaderRegions { regions } = operation {
+            self.preferred_regions.clone_from(regions);
+        }
     }
 
     /// Advances by the next slot, which has `header` and started at `start_ms`. `configuration` is
@@ -160,15 +198,25 @@ impl LeaderSchedule {
         });
         let earlier = self.slots.iter().rev().map(|leaders| leaders.0[0]);
         let recent: BTreeSet<_> = earlier.clone().take(max_faults).collect();
-        let mut candidates =
-            exclude_regions(configuration, eligible.clone(), earlier.clone(), max_faults);
-        candidates.retain(|info| !recent.contains(&info.index));
-        let mut leaders = vec![candidates[0].index];
-        let tried: BTreeSet<_> = earlier
-            .take(TRIED_SLOT_DISTANCES.end)
-            .skip(TRIED_SLOT_DISTANCES.start)
-            .collect();
-        eligible.sort_by_key(|info| !tried.contains(&info.index));
+        let is_rested = |info: &&ValidatorInfo| !recent.contains(&info.index);
+        // With a shorter history, the preferred regions could have under `f + 1` leaders in all (L5).
+        let first = if !self.preferred_regions.is_empty() && max_faults <= self.slots.len() {
+            // Backups prefer no tried leaders here, since too few of those are in other regions (L5).
+            (eligible.iter().copied().filter(is_rested)).min_by_key(|info| {
+                let mut regions = self.preferred_regions.iter();
+                (regions.position(|region| *region == info.region)).unwrap_or(usize::MAX)
+            })
+        } else {
+            let candidates =
+                exclude_regions(configuration, eligible.clone(), earlier.clone(), max_faults);
+            let tried: BTreeSet<_> = earlier
+                .take(TRIED_SLOT_DISTANCES.end)
+                .skip(TRIED_SLOT_DISTANCES.start)
+                .collect();
+            eligible.sort_by_key(|info| !tried.contains(&info.index));
+            candidates.into_iter().find(is_rested)
+        };
+        let mut leaders = vec![first.expect("over f candidates remain").index];
         let is_spanning = configuration.get_rules().has_spanning_leaders();
         while leaders.len() < view_count.min(eligible.len()) {
             let remaining = eligible

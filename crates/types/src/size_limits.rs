@@ -23,7 +23,7 @@ const MEMBER_BYTES: usize = 4 + 32 + 1;
 const HEAD_BYTES: usize = 4 + 8 + 8 + 32;
 /// A member's id, counts, flag and own limits.
 const IDENTITY_BYTES: usize = 4 + 8 + 8 + 1 + 17;
-/// The links and leaders of 64 slots with 65 views each, and the failed leaders.
+/// The links and leaders of 64 slots with 65 views each, the failed leaders and the preferred regions.
 const MAX_SCHEDULE_BYTES: usize = 32 << 10;
 /// A validator as a participant, with its review count, its last move, the fixed fields of its
 /// dealing, and its encrypted shares in two coin keys.

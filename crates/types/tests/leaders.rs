@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use delmora_types::dealer::deal_network;
+use delmora_types::governance::Operation;
 use delmora_types::{
     FailedLeaders, Genesis, Hash, LeaderSchedule, Manifest, Parameters, Slot, ValidatorIndex,
 };
@@ -182,6 +183,52 @@ fn version_4_passes_over_only_leaders_that_have_delayed_a_slot() {
         let slots = chain.finalize_slots(200, 0, |_| true);
         assert_eq!(collect_leaders(&slots).len(), expected_count);
     }
+}
+
+fn prefer_regions(chain: &mut Chain, regions: &[&str]) {
+    let regions = Vec::from_iter(regions.iter().map(|region| region.to_string()));
+    (chain.schedule).execute_operation(&Operation::SetLeaderRegions { regions });
+}
+
+#[test]
+fn preferred_regions_lead_as_often_as_f_plus_1_distinct_leaders_allow() {
+    let mut chain = Chain::new(100, Parameters::new(0));
+    prefer_regions(&mut chain, &["region-2", "region-0"]);
+    let encoded = borsh::to_vec(&chain.schedule).unwrap();
+    assert_eq!(
+        borsh::from_slice(&encoded).ok(),
+        Some(chain.schedule.clone())
+    );
+    let slots = chain.finalize_slots(500, 0, |_| true);
+    let first_leaders = Vec::from_iter(slots.iter().map(|leaders| leaders[0]));
+    for leaders in first_leaders.windows(34) {
+        assert_eq!(BTreeSet::from_iter(leaders).len(), 34);
+    }
+    for leaders in first_leaders[200..].windows(34) {
+        let count_region = |region| leaders.iter().filter(|index| *index % 4 == region).count();
+        assert_eq!([2, 0].map(count_region), [25, 9]);
+    }
+    // L5 stays quiet without the first region.
+    let slots = chain.finalize_slots(500, 0, |leader| leader % 4 != 2);
+    let find_proposer = |leaders: &Vec<u16>| leaders.iter().copied().find(|index| index % 4 != 2);
+    for slots in slots.windows(100) {
+        assert!(BTreeSet::from_iter(slots.iter().map(find_proposer)).len() > 33);
+    }
+    prefer_regions(&mut chain, &[]);
+    let slots = chain.finalize_slots(200, 0, |_| true);
+    assert!(slots[100..].iter().any(|leaders| leaders[0] % 4 == 3));
+}
+
+#[test]
+fn preferred_regions_are_ignored_if_the_window_is_below_f() {
+    let parameters = Parameters {
+        window: 4,
+        ..Parameters::new(0)
+    };
+    let mut chain = Chain::new(16, parameters);
+    let expected = chain.clone().finalize_slots(100, 0, |_| true);
+    prefer_regions(&mut chain, &["region-2"]);
+    assert_eq!(chain.finalize_slots(100, 0, |_| true), expected);
 }
 
 #[test]

@@ -101,6 +101,12 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
         Operation::SetCapEnforcement { is_enforced: false } => {
             "Stop enforcing net debit caps. Every member can pay any amount.".to_owned()
         }
+        Operation::SetLeaderRegions { regions } if regions.is_empty() => {
+            "Draw leaders evenly from all regions.".to_owned()
+        }
+        Operation::SetLeaderRegions { regions } => format!(
+            "Prefer leaders in {regions:?}, in that order. Faulty validators there can lead nearly all slots."
+        ),
         Operation::SetCycleSchedule { schedule: None } => {
             "Close cycles only at the settlement agent's request.".to_owned()
         }

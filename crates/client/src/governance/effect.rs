@@ -49,6 +49,7 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
         | Operation::SetIdLimits { .. }
         | Operation::SetSettlementAgent { .. }
         | Operation::SetCapEnforcement { .. }
+        | Operation::SetLeaderRegions { .. }
         | Operation::SetCycleSchedule { .. } => true,
         Operation::SetMaxBlockBytes { max_block_bytes } => {
             parameters.max_block_bytes as u64 == *max_block_bytes

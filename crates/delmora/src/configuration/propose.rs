@@ -81,6 +81,10 @@ struct Operations {
     /// Closes cycles at fixed times, such as 24h,16h for 16:00 UTC each day, or with `none` only at the agent's request.
     #[arg(long, value_name = "INTERVAL[,OFFSET]|none", value_parser = parse_schedule)]
     cycle_schedule: Option<Operation>,
+    /// Prefers leaders in these regions, the most central first, or with no region draws them evenly
+    /// again. It needs protocol version 4 in force.
+    #[arg(long, value_name = "REGION", num_args = 0..)]
+    leader_regions: Option<Vec<String>>,
     /// Switches to the next protocol version. This cannot be undone.
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
@@ -189,6 +193,8 @@ impl Operations {
             (self.enforce_caps).map(|is_enforced| Operation::SetCapEnforcement { is_enforced }),
         );
         operations.extend(self.cycle_schedule);
+        operations
+            .extend((self.leader_regions).map(|regions| Operation::SetLeaderRegions { regions }));
         operations.extend(self.protocol_version.map(|protocol_version| {
             Operation::SetProtocolVersion {
                 protocol_version,

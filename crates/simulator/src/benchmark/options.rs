@@ -142,6 +142,9 @@ pub struct BenchmarkOptions {
     /// Validators that would be cut off freeze instead, with their sockets open.
     #[arg(long, conflicts_with = "cut_direction")]
     pub freeze: bool,
+    /// Prefers leaders in us-east and us-west. The change takes effect in a longer warm-up.
+    #[arg(long)]
+    pub central_leaders: bool,
     /// Banks sign bundles instead of single transfers.
     #[arg(long)]
     pub bundles: bool,
@@ -185,6 +188,7 @@ impl BenchmarkOptions {
             let joining_count = scenario.validator_count.div_ceil(10).min(unused_count);
             scenario = scenario.with_changes(joining_count);
         }
+        scenario.changes_configuration |= self.central_leaders;
         scenario.cpu_cost_factor = self.cpu_cost_factor;
         scenario.link_mbit_s = self.link_mbit_s;
         scenario.is_traced = self.trace;

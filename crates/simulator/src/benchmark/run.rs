@@ -1,6 +1,6 @@
 //! Drives a simulation through its schedule, and samples what the chain does not record.
 
-use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule};
+use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule, WARMUP_MS};
 use super::timeline::Timeline;
 use super::{BenchmarkOptions, BenchmarkReport};
 use crate::{Fault, PlannedChange, Simulation, ValidatorSet, Verdict};
@@ -107,6 +107,13 @@ impl Run {
             returning,
             ..
         } = self.schedule;
+        if options.central_leaders {
+            (self.simulation).plan_change(0, PlannedChange::SetLeaderRegions);
+            // Most of this warm-up needs no load, unless attackers are measured from the start.
+            (self.simulation).set_load_running(!options.misbehaviors.is_empty());
+            self.advance_to(self.schedule.start_ms - WARMUP_MS)?;
+            self.simulation.set_load_running(true);
+        }
         self.advance_to(onset_ms)?;
         if !frozen.is_empty() {
             self.simulation.start_fault(Fault::Pause(frozen))?;

@@ -5,7 +5,6 @@ use std::ops::{Range, RangeInclusive};
 use delmora_types::{Outcome, Slot, View};
 
 use super::run::{Run, SAMPLE_INTERVAL_MS};
-use super::schedule::WARMUP_MS;
 use super::targets::list_limits;
 use super::{BenchmarkOptions, BenchmarkReport};
 use crate::{BankLoad, Simulation};
@@ -92,7 +91,7 @@ impl Run {
     }
 
     fn get_max_stall_ms(&self) -> u64 {
-        let measured_ms = WARMUP_MS..self.simulation.get_now_ms();
+        let measured_ms = self.schedule.start_ms..self.simulation.get_now_ms();
         let mut max_stall_ms = 0;
         for interval_ms in self.schedule.list_quorum_intervals_ms(measured_ms) {
             for publications in self.iter_publications() {
@@ -115,7 +114,7 @@ impl Run {
             latencies.compute_latency(interval_ms).p99_ms
         };
         // Transfers of the last second before the onset can meet the fault.
-        let baseline_ms = get_p99_ms(WARMUP_MS..self.schedule.onset_ms - 1_000);
+        let baseline_ms = get_p99_ms(self.schedule.start_ms..self.schedule.onset_ms - 1_000);
         let max_p99_ms = baseline_ms.saturating_mul(MAX_NORMAL_P99_PERCENT) / 100;
         let second_count = self.schedule.end_ms.saturating_sub(cleared_ms) / 1_000;
         let is_normal = |second: &u64| {
@@ -133,9 +132,9 @@ impl Run {
         let (start_ms, settled_ms) = if !options.misbehaviors.is_empty() {
             (0, ATTACK_SETTLING_MS)
         } else if schedule.slow_disks.is_empty() {
-            (WARMUP_MS, onset_ms + FAULT_SETTLING_MS)
+            (schedule.start_ms, onset_ms + FAULT_SETTLING_MS)
         } else {
-            (WARMUP_MS, onset_ms + SLOW_DISK_SETTLING_MS)
+            (schedule.start_ms, onset_ms + SLOW_DISK_SETTLING_MS)
         };
         // A short run still has a settled interval.
         let settled_ms = settled_ms.min(end_ms - 1_000);

@@ -293,27 +293,31 @@ fn restart_coin_view_proposer(scenario: Scenario) -> Verdict {
     simulation.require_progress(all - faulty)
 }
 
-/// View 0 stays open while its leader restarts.
+/// View 0 stays open while its leader restarts. A power loss can complete the write, so it is repeated.
 fn cut_the_power_of_a_leader_before_its_proposal_is_on_disk(scenario: Scenario) -> Verdict {
     let mut simulation = start_network(scenario, 2_000)?;
-    let (all, slot) = (simulation.get_all(), simulation.get_tip() + 4);
-    let leader = simulation.get_leader(slot, 0);
-    simulation.run_until("the previous slot is finalized", 2_000, |simulation| {
-        simulation.get_lowest_finalized(all).next() == slot
-    })?;
-    let selector = Selector::new(&[PrepareVote, Timeout]);
-    simulation.start_fault(drop_selected(all, all, selector))?;
-    let slow_disk = simulation.start_fault(Fault::SlowDisk {
-        validators: leader.into(),
-        delay_ms: 1_000,
-    })?;
-    simulation.run_until("the leader proposes", 400, |simulation| {
-        simulation.get_highest_signed(leader) == slot
-    })?;
-    let crash = simulation.start_fault(Fault::Crash(leader.into(), Crash::PowerLoss))?;
-    simulation.end_fault(slow_disk)?;
-    simulation.end_fault(crash)?;
-    simulation.run_for(3_000)?;
+    for _ in 0..8 {
+        let (all, slot) = (simulation.get_all(), simulation.get_tip() + 8);
+        let leader = simulation.get_leader(slot, 0);
+        simulation.run_until("the previous slot is finalized", 4_000, |simulation| {
+            simulation.get_lowest_finalized(all).next() >= slot
+        })?;
+        let selector = Selector::new(&[PrepareVote, Timeout]);
+        simulation.start_fault(drop_selected(all, all, selector))?;
+        let slow_disk = simulation.start_fault(Fault::SlowDisk {
+            validators: leader.into(),
+            delay_ms: 1_000,
+        })?;
+        simulation.run_until("the leader proposes", 2_000, |simulation| {
+            simulation.get_highest_signed(leader) >= slot
+        })?;
+        let crash = simulation.start_fault(Fault::Crash(leader.into(), Crash::PowerLoss))?;
+        simulation.end_fault(slow_disk)?;
+        simulation.end_fault(crash)?;
+        simulation.run_for(2_000)?;
+        simulation.end_all_faults()?;
+        simulation.run_for(4_000)?;
+    }
     simulation.require_full_recovery()
 }
 

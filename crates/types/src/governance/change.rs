@@ -17,6 +17,8 @@ use crate::{
 /// A changed `max_block_bytes` holds the largest batch, so that no accepted transfer or record is stranded.
 const MIN_CHANGED_BLOCK_BYTES: u64 = (64 << 10) + Transfer::MAX_BYTE_SIZE as u64;
 
+const MAX_LEADER_REGIONS: u64 = 16;
+
 /// A share, and a third of a commitment.
 const DEALING_BYTES_PER_VALIDATOR: usize = 64;
 /// The rest of a block that holds one dealing.
@@ -87,6 +89,11 @@ pub enum Operation {
     /// From protocol version 4 on, makes the validator set of this change wait until it runs with
     /// this many validators beyond a quorum (G4). It is between 1 and that set's `f`.
     RequireFaultMargin { fault_margin: u32 },
+    /// From protocol version 4 on, takes each slot's first leader from the first of `regions` that
+    /// has a validator who led none of the last `f` slots (S6). An empty list restores the even draw.
+    // Off by default: it gains about 20 ms, but faulty validators in those regions can then lead `f`
+    // of every `f + 1` slots. Use it if their operators are trusted. See `journal/healthy-path.md`.
+    SetLeaderRegions { regions: Vec<String> },
 }
 
 impl Operation {
@@ -194,7 +201,11 @@ impl Change {
     /// Iterates over the operations that change the state of protocol version 4, and no configuration.
     pub(super) fn iter_state_operations(&self) -> impl Iterator<Item = &Operation> {
         self.operations.iter().filter(|operation| {
-            operation.changes_settlement() || matches!(operation, Operation::SetIdLimits { .. })
+            operation.changes_settlement()
+                || matches!(
+                    operation,
+                    Operation::SetIdLimits { .. } | Operation::SetLeaderRegions { .. }
+                )
         })
     }
 
@@ -298,6 +309,18 @@ impl Change {
                 Operation::CancelValidatorChange
                 | Operation::SetCapEnforcement { .. }
                 | Operation::RequireFaultMargin { .. } => {}
+                Operation::SetLeaderRegions { regions } => {
+                    check_range("region count", regions.len() as u64, 0..=MAX_LEADER_REGIONS)?;
+                    for region in regions {
+                        let existing = contents.validators.iter().map(|info| &info.region);
+                        let new = added.iter().map(|added: &Participant| &added.region);
+                        ensure!(
+                            existing.chain(new).any(|other| *other == region),
+                            "regions",
+                            "no validator is in region {region:?}"
+                        );
+                    }
+                }
                 Operation::SetSettlementAgent { public_key } => public_key.validate_point()?,
                 Operation::SetCycleSchedule { schedule } => {
                     (schedule.iter()).try_for_each(CycleSchedule::validate_ranges)?

@@ -205,3 +205,25 @@ fn a_fault_margin_needs_version_4_and_a_new_set_that_can_have_it() {
     let record = chain.approve_change(vec![Operation::RequireFaultMargin { fault_margin: 1 }]);
     chain.assert_skipped(&record, "adds and removes no validator");
 }
+
+#[test]
+fn leader_regions_need_version_4_and_a_validator_and_are_part_of_the_state() {
+    let prefer_region = |region: &str| {
+        let regions = vec![region.to_owned()];
+        vec![Operation::SetLeaderRegions { regions }]
+    };
+    let mut chain = Chain::with_version(3);
+    let record = chain.approve_change(prefer_region("region"));
+    chain.assert_skipped(&record, "need protocol version 4");
+    let mut chain = Chain::with_version(4);
+    let record = chain.approve_change(prefer_region("moon"));
+    chain.assert_skipped(&record, "no validator is in region \"moon\"");
+    let has_region = |chain: &Chain| {
+        let encoded = borsh::to_vec(chain.ledger.state.get_leaders()).unwrap();
+        encoded.windows(6).any(|bytes| bytes == b"region")
+    };
+    assert!(!has_region(&chain));
+    execute_change(&mut chain, prefer_region("region"));
+    chain.append_window();
+    assert!(has_region(&chain));
+}

@@ -142,7 +142,7 @@ impl<'a> Executor<'a> {
                 || (change.iter_state_operations().next().is_none()
                     && change.get_fault_margin().is_none()),
             "operations",
-            "limits on ids, terms of settlement and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
+            "limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
