@@ -28,8 +28,8 @@ struct Peer {
     is_silent: bool,
     /// When it last became silent, isolated or disconnected.
     failed_ms: Option<u64>,
-    /// When it last became responsive after that.
-    recovered_ms: Option<u64>,
+    /// It may be catching up until this time, having become responsive or able to sign.
+    recovering_until_ms: u64,
     /// When its latest status arrived, it was too far behind for the live slots to be active (D1).
     is_lagging: bool,
     /// Its latest report (L8), and when that expires.
@@ -191,7 +191,10 @@ impl Peers {
         let now_ms = self.now_ms;
         let is_regional = self.is_regional(sender);
         let peer = &mut self.peers[sender];
-        peer.status = Some((status, now_ms));
+        let previous = peer.status.replace((status, now_ms));
+        if previous.is_some_and(|(previous, _)| previous.signs_above.is_none()) {
+            peer.recovering_until_ms = peer.recovering_until_ms.max(now_ms + timing::REJOIN_MS);
+        }
         peer.is_lagging = status.finalized + MAX_LEADER_LAG_SLOTS < self.honest_finalized;
         self.is_stale = true;
         let Some(echo) = status.echo else {

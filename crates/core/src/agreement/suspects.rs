@@ -94,6 +94,9 @@ impl Suspects {
             &failed.unwrap_or_default(),
             &is_recovering,
         );
+        if certificate.view == View(0) {
+            self.record_success(header.slot, header.proposer);
+        }
         let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),
@@ -101,6 +104,17 @@ impl Suspects {
         };
         self.record_size(header.slot, size, is_recovering);
         self.select_suspects(header.slot, max_faults);
+    }
+
+    /// Validators wait for different times, so their lists can differ. If a suspect's view succeeds, most
+    /// do not suspect it, and skipping it would only withhold a vote.
+    fn record_success(&mut self, slot: Slot, leader: ValidatorIndex) {
+        if self.contains(leader)
+            && let Some(failures) = self.failures.get_mut(&leader)
+            && failures.last_slot + EARLY_TIMEOUT_SLOTS < slot
+        {
+            (failures.score, failures.ignored_through) = (0, slot);
+        }
     }
 
     fn record_deciding_view(&mut self, is_leader_view: bool) {
@@ -282,6 +296,17 @@ mod tests {
         assert!(suspects.is_reliable());
         suspects.record_deciding_view(false);
         assert!(!suspects.is_reliable());
+    }
+
+    #[test]
+    fn a_suspect_whose_later_view_succeeds_is_cleared() {
+        let suspects = &mut Suspects::default();
+        fail_views(suspects, 1, 0, &[0]);
+        suspects.record_success(Slot(17), ValidatorIndex(0));
+        assert_eq!(fail_views(suspects, 17, 0, &[]), [0]);
+        suspects.record_success(Slot(18), ValidatorIndex(0));
+        assert_eq!(fail_views(suspects, 18, 0, &[]), [0; 0]);
+        assert_eq!(fail_views(suspects, 19, 0, &[0]), [0]);
     }
 
     #[test]

@@ -90,8 +90,8 @@ impl Peers {
             has_changed |= (peer.was_responsive, peer.was_slow_leader) != current;
             if peer.was_responsive && !current.0 {
                 peer.failed_ms = Some(self.now_ms);
-            } else if !peer.was_responsive && current.0 {
-                peer.recovered_ms = peer.failed_ms.and(Some(self.now_ms));
+            } else if !peer.was_responsive && current.0 && peer.failed_ms.is_some() {
+                peer.recovering_until_ms = self.now_ms + timing::RECOVERY_MS;
             }
             (peer.was_responsive, peer.was_slow_leader) = current;
         }
@@ -143,11 +143,11 @@ impl Peers {
         self.peers[peer].failed_ms
     }
 
-    /// L6: returns whether `peer` is unreachable, or has been so recently that it may still be catching up.
+    /// L6: returns whether `peer` is unreachable or rejoining, or was so just now.
     pub fn is_recovering(&self, peer: ValidatorIndex) -> bool {
         self.is_unreachable(peer)
-            || (self.peers[peer].recovered_ms)
-                .is_some_and(|recovered_ms| self.now_ms < recovered_ms + timing::RECOVERY_MS)
+            || (self.get_status(peer)).is_some_and(|status| status.signs_above.is_none())
+            || self.now_ms < self.peers[peer].recovering_until_ms
     }
 
     /// L4: returns whether a backup would probably be quicker than `leader`, which may be this validator.

@@ -2,7 +2,7 @@
 
 use delmora_core::Event;
 use delmora_simulator::{
-    Fault, LinkEffect, Misbehavior, Scenario, Simulation, ValidatorSet, Verdict,
+    Crash, Fault, LinkEffect, Misbehavior, Scenario, Simulation, ValidatorSet, Verdict,
 };
 use delmora_types::api::Impairment;
 use delmora_types::{Slot, ValidatorIndex, View};
@@ -136,6 +136,33 @@ fn relays_share_the_load_while_neighbours_are_down_and_returned_validators_relay
     // The onset may have delayed a slot, whose leader is then passed over.
     let proposers: ValidatorSet = blocks.iter().map(|(_, proposer)| *proposer).collect();
     assert!((frozen - proposers).len() <= 1, "{proposers:?}");
+    Ok(())
+}
+
+/// Validators that start together end their rejoins some round trips apart.
+#[test]
+fn a_leader_that_is_still_rejoining_becomes_no_suspect() -> Verdict {
+    let scenario = Scenario {
+        bank_load: None,
+        ..Scenario::new_reference(1, 4)
+    };
+    let mut simulation = start_network(scenario, 3_000)?;
+    let slot = simulation.get_tip() + 2;
+    let (all, leader) = (simulation.get_all(), simulation.get_leader(slot, 0));
+    simulation.run_with_fault(Fault::Crash(all, Crash::Kill), 1_000)?;
+    let hold = simulation.start_fault(Fault::Link {
+        from: all - leader.into(),
+        to: leader.into(),
+        effect: LinkEffect::Delay {
+            percent: 100,
+            delay_ms: 400..=400,
+        },
+    })?;
+    simulation.run_for(1_500)?;
+    simulation.end_fault(hold)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_event_count(Event::CertifiedInBackupView) > 0);
+    assert_eq!(simulation.get_event_count(Event::TimedOutFailedLeader), 0);
     Ok(())
 }
 

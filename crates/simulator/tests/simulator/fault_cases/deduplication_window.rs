@@ -29,8 +29,10 @@ fn run_attack(run_index: u64, round_count: usize) -> Verdict<Simulation> {
     for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(round_count) {
         simulation.create_backup(ValidatorIndex(0));
         // An attacker whose view has failed leads again only once `f` others have replaced it (S6, L6).
-        let others = (3..3 + simulation.get_scenario().get_max_faults()).into();
-        simulation.run_with_fault(Fault::Pause(others), WINDOW_MS)?;
+        // It does not vote for its own blocks, so they fail one at a time.
+        for index in 3..3 + simulation.get_scenario().get_max_faults() as u16 {
+            simulation.run_with_fault(Fault::Pause(ValidatorIndex(index).into()), WINDOW_MS)?;
+        }
         simulation.run_for(5 * WINDOW_MS)?;
         simulation.run_with_fault(
             Fault::Crash(simulation.get_all(), Crash::PowerLoss),
