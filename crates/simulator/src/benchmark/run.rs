@@ -3,10 +3,13 @@
 use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule, WARMUP_MS};
 use super::timeline::Timeline;
 use super::{BenchmarkOptions, BenchmarkReport};
+use crate::violation::require;
 use crate::{Fault, PlannedChange, Simulation, ValidatorSet, Verdict};
 
 /// A backlog has cleared when no transfer has waited longer than this.
 const MAX_CLEARED_AGE_MS: u64 = 2_000;
+/// Under the load of banks, the simulation does not run its operators by itself.
+const OPERATOR_INTERVAL_MS: u64 = 250;
 const SLOW_DISK_DELAY_MS: u64 = 200;
 pub(super) const SAMPLE_INTERVAL_MS: u64 = 100;
 
@@ -67,6 +70,9 @@ impl Run {
                 return Ok(None);
             }
             self.record_samples();
+            if now_ms.is_multiple_of(OPERATOR_INTERVAL_MS) {
+                self.simulation.run_operators()?;
+            }
             if let Some(load) = &mut self.simulation.scenario.bank_load {
                 load.transfers_per_second = self.schedule.get_rate(now_ms) as f64;
             }
@@ -180,5 +186,13 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
         })?;
     }
     run.follow_schedule(options)?;
+    if run.simulation.scenario.changes_configuration {
+        let change_count = run.simulation.get_governance().get_change_count();
+        require!(
+            change_count > 0,
+            Liveness,
+            "the planned change was not executed"
+        );
+    }
     Ok(run.create_report(options))
 }
