@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -66,7 +67,7 @@ struct SlotLeaders(
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderSchedule {
     /// See [`Operation::SetLeaderRegions`].
-    preferred_regions: Vec<String>,
+    preferred_regions: Arc<Vec<String>>,
     finalized: Slot,
     slots: Vec<SlotLeaders>,
     failed: FailedLeaders,
@@ -91,7 +92,7 @@ impl BorshDeserialize for LeaderSchedule {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (preferred_regions, finalized) = match Slot::deserialize_reader(reader)? {
             REGIONS_MARKER => BorshDeserialize::deserialize_reader(reader)?,
-            finalized => (Vec::new(), finalized),
+            finalized => (Arc::default(), finalized),
         };
         Ok(Self {
             preferred_regions,
@@ -106,7 +107,7 @@ impl LeaderSchedule {
     /// Returns the schedule after `finalized`, which is slot 0 or a slot of protocol version 1.
     pub fn new(configuration: &Configuration, finalized: Slot) -> Self {
         let mut schedule = Self {
-            preferred_regions: Vec::new(),
+            preferred_regions: Arc::default(),
             finalized,
             slots: Vec::new(),
             failed: FailedLeaders::default(),
@@ -128,7 +129,7 @@ impl LeaderSchedule {
     /// Applies `operation` to the slots that are drawn from now on, if it concerns leaders.
     pub fn execute_operation(&mut self, operation: &Operation) {
         if let Operation::SetLeaderRegions { regions } = operation {
-            self.preferred_regions.clone_from(regions);
+            self.preferred_regions = regions.clone().into();
         }
     }
 
