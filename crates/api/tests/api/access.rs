@@ -30,6 +30,10 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/transfers/{member}/{id}", "mMa*"),
     ("POST /v1/lookups", "mMa*"),
     ("GET /v1/members/{member}/statement?to=1", "mMa*"),
+    (
+        "GET /v1/members/{member}/coverage?first_id_ms=1&after=0&to=1",
+        "mMa*",
+    ),
     ("GET /v1/members/{member}/account", "mMa*"),
     ("GET /v1/settlement", "ao*"),
     ("GET /v1/settlement/state", "a*"),
