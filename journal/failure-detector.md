@@ -32,12 +32,14 @@ A faulty backup can thus keep a colleague in the schedule, where L6 still skips 
 Relays were "the first usable validator from an index on", so the successor of eight frozen neighbours carried nine shares. They are now drawn from the usable ones.
 
 **Why a quarter of the slots of four validators used a backup view.** `delmora bench healthy --validators 4 --rate 200 --duration 30` showed 14 backup slots of 120, all from L6 and all in the first window.
-A leader failed once as the network started, became the only suspect (`f` = 1), and had its quarter of the next 64 slots skipped in advance, until the schedule passed over it. Runs of 16 s or less saw nothing else. It cost no latency.
+Slot 1 is overdue when the processes start, and the farthest validator ends its rejoin 280 ms after the others. A leader thus failed once, became the only suspect (`f` = 1), and had its quarter of the next 64 slots skipped in advance, until the schedule passed over it. Runs of 16 s or less saw nothing else. It cost no latency. Views of slots that start before the validators have rejoined no longer count for L6.
 
 ## Wrong guesses and failures
 
 - The first version had 10% more messages in one second of two. All validators broadcast a status when their rejoin ends, which restarted the period, and only the beacons had spread them out again. The period now keeps its phase.
 - A slow disk was measured for each request. A request that joins a running fsync looked fast, so the verdict never settled. It is now the oldest request of each fsync.
+- Under CPU saturation (`--cpu-cost-factor 20`, 22 validators) validators reported a slow disk 27 times, since the results of fsyncs wait in the core's queue. Their banks moved, and resubmitted 107,000 transfers instead of 14,000. The threshold now includes the allowance and follows the peers' fsyncs.
+- Each validator now judges a view by its own wait, so lists of suspects can differ. A suspect whose view succeeds is cleared.
 - `gray-failure` stalled for 1,046 ms when a leader was cut off halfway through sending its proposal. The 14 validators without it timed out early, which is too few to join, and the other 61 waited for their deadlines. Such a timeout now goes to all.
 - `echo-delayer` rose from 586 to 606 ms, since the mock's own echoes are older without beacons. The seal time now counts a proposer's round trip only up to the farthest validator's.
 - Two mutation tests detected their mutation by chance. In one the attacker had left the schedule at slot 243, and no crash replaced it in the list any more. Both now provoke their case.
@@ -50,3 +52,27 @@ A leader failed once as the network started, became the only suspect (`f` = 1), 
 |---|---|---|---|
 | Before | 1,028, 1,226, 1,883, 1,609, 1,911, 1,160, 1,234, 1,180, 1,261, 1,126 | 792 to 1,662 | 383 to 1,194 |
 | The detector alone | 1,165, 1,162, 1,156, 1,228, 1,207, 1,175, 1,205, 1,173, 1,188, 949 | 747 to 1,087 | 371 to 836 |
+
+One run each with seed 1, in the simulator with `--machine-costs`:
+
+| Scenario | Before | After | Target |
+|---|---|---|---|
+| `gray-failure`: maximum | 2,097 | 1,411 | 1,500 |
+| `max-faults`, 20 s: p99; maximum | | 782; 1,079 | 850; 1,300 |
+| `region-outage`: settled p99; stall; maximum | 725 | 726; 386; 989 | 650; 500; 1,200 |
+| `slow-disks`: settled p99 of all banks; of the worst bank | 1,094; 1,292 without the report | 689; 833 | 700 for each bank |
+| `healthy`: p50; p99; messages in the peak second | 424; 589; 90,027 | 425; 591; 88,801 | At most 12% more |
+
+Heartbeats are 6,000 messages a second, and the beacons were about as many. A small network pays more: 38% more messages with four validators, and 19% with 16.
+
+`region-outage` misses by the healthy path's fixed costs: propagation alone needs 600 ms without us-east. The worst bank of `slow-disks` is a small one, whose p99 is its maximum, and a healthy run's maximum is 850 ms.
+
+Real processes on four shared cores, 16 validators at 2,000 transfers a second, one run each. "Before" also lacks the other changes of this release to the client and the API.
+
+| Scenario | Before | After |
+|---|---|---|
+| `gray-failure`: p99; maximum | 2,235; 3,304 | 1,114; 1,579 |
+| `region-outage`: stall; maximum | | 459; 938 |
+| `slow-disks`: p99 of each 5 s | | 1,930, 686, 656, 669 |
+| `packet-loss`: p99; peers wrongly found silent | 713 | 692; 4 in 20 s, and no view ended early |
+| 40 validators that saturate the four cores: backup slots; peers found silent | 1 of 69 | 0 of 66; 0, after 70 probes |

@@ -63,10 +63,10 @@ class Proxy:
 
         def send_response(stream_id: int, headers: dict[str, str], body: bytearray) -> None:
             response = self.intercept_path(headers[":path"]) or self.forward_request(headers, bytes(body))
-            retry_after = [item for item in response.headers.items() if item[0] == "retry-after"]
+            returned = [item for item in response.headers.items() if item[0] in ("retry-after", "delmora-impaired")]
             rewritten = self.rewrite_body(response.content)
             with condition:
-                connection.send_headers(stream_id, [(":status", str(response.status_code)), *retry_after])
+                connection.send_headers(stream_id, [(":status", str(response.status_code)), *returned])
             for chunk in [rewritten] if isinstance(rewritten, bytes) else rewritten:
                 for offset in range(0, len(chunk), 16384):
                     with condition:

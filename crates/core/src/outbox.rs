@@ -6,7 +6,6 @@ use std::mem;
 use delmora_types::{Batch, Slot, ValidatorIndex};
 use strum::EnumCount;
 
-use crate::detector::DiskMonitor;
 use crate::ingress::Bans;
 use crate::message::Watermark;
 use crate::timers::Timers;
@@ -26,7 +25,6 @@ pub(crate) struct Outbox {
     /// Actions that wait for the next fsync request.
     withheld: Vec<Action>,
     pending_syncs: VecDeque<PendingSync>,
-    disk_monitor: DiskMonitor,
     last_sync: SyncId,
     is_sync_required: bool,
     /// Own messages addressed to this validator.
@@ -49,7 +47,6 @@ impl Outbox {
             output: Output::default(),
             withheld: Vec::new(),
             pending_syncs: VecDeque::new(),
-            disk_monitor: DiskMonitor::default(),
             last_sync: SyncId(0),
             is_sync_required: false,
             loopback: VecDeque::new(),
@@ -166,10 +163,9 @@ impl Outbox {
         self.is_sync_required
     }
 
-    /// L8.
-    pub fn is_disk_slow(&self, now_ms: u64) -> bool {
-        let requested_ms = (self.pending_syncs.front()).map_or(now_ms, |sync| sync.requested_ms);
-        self.disk_monitor.is_slow(now_ms - requested_ms)
+    /// Returns when the oldest fsync request that has not completed was made.
+    pub fn get_oldest_request_ms(&self) -> Option<u64> {
+        self.pending_syncs.front().map(|sync| sync.requested_ms)
     }
 
     /// Requests an fsync for the withheld actions. `watermark` becomes public with them.
@@ -188,19 +184,16 @@ impl Outbox {
         self.last_sync
     }
 
-    /// Releases the actions of every request through `id`, preceded by the watermark (R6).
-    pub fn release_actions(&mut self, id: SyncId, now_ms: u64) {
+    /// Releases the actions of every request through `id`, preceded by the watermark (R6). Returns the
+    /// time of the oldest request if one has a signed record, since others may have had nothing to write.
+    pub fn release_actions(&mut self, id: SyncId, now_ms: u64) -> Option<u64> {
         let (mut actions, mut has_signed_record) = (Vec::new(), false);
-        let oldest_ms = self.pending_syncs.front().map(|sync| sync.requested_ms);
+        let oldest_ms = self.get_oldest_request_ms();
         while let Some(pending) = self.pending_syncs.pop_front_if(|pending| pending.id <= id) {
             self.observe_stage(Stage::Fsync, now_ms - pending.requested_ms);
             has_signed_record |= pending.watermark.is_some();
             self.durable_watermark = pending.watermark.or(self.durable_watermark);
             actions.extend(pending.actions);
-        }
-        // Other requests may have had nothing to write.
-        if let Some(requested_ms) = oldest_ms.filter(|_| has_signed_record) {
-            self.disk_monitor.record_sync(requested_ms, now_ms);
         }
         // The order of recipients is the order of writes, so it is kept.
         let (mut watermark_recipients, mut seen) = (Vec::new(), BTreeSet::from([self.own_index]));
@@ -215,6 +208,7 @@ impl Outbox {
         actions
             .into_iter()
             .for_each(|action| self.emit_action(action));
+        oldest_ms.filter(|_| has_signed_record)
     }
 
     /// Releases the messages of request `id` without waiting for it: `Mutation::SendBeforeSync`.

@@ -28,7 +28,7 @@ struct Peer {
     is_silent: bool,
     /// When it last became silent, isolated or disconnected.
     failed_ms: Option<u64>,
-    /// It may be catching up until this time, having become responsive or able to sign.
+    /// It may be catching up until this time, having become responsive again.
     recovering_until_ms: u64,
     /// When its latest status arrived, it was too far behind for the live slots to be active (D1).
     is_lagging: bool,
@@ -71,7 +71,8 @@ pub(crate) struct Peers {
     /// When any link last connected or overflowed.
     pub last_reset_ms: u64,
     quorum_reachable_since_ms: Option<u64>,
-    has_reached_quorum: bool,
+    /// When this process first heard a quorum.
+    pub first_quorum_ms: Option<u64>,
     /// When this process last resumed after a pause.
     resumed_ms: u64,
     /// The validators that report a slow disk.
@@ -95,7 +96,7 @@ impl Peers {
             timing: Timing::default(),
             last_reset_ms: 0,
             quorum_reachable_since_ms: None,
-            has_reached_quorum: false,
+            first_quorum_ms: None,
             resumed_ms: 0,
             slow_disk_count: 0,
             revision: 0,
@@ -193,10 +194,7 @@ impl Peers {
         let now_ms = self.now_ms;
         let is_regional = self.is_regional(sender);
         let peer = &mut self.peers[sender];
-        let previous = peer.status.replace((status, now_ms));
-        if previous.is_some_and(|(previous, _)| previous.signs_above.is_none()) {
-            peer.recovering_until_ms = peer.recovering_until_ms.max(now_ms + timing::REJOIN_MS);
-        }
+        peer.status = Some((status, now_ms));
         peer.is_lagging = status.finalized + MAX_LEADER_LAG_SLOTS < self.honest_finalized;
         self.is_stale = true;
         let Some(echo) = status.echo else {

@@ -51,6 +51,8 @@ impl Instance {
         let Some(begin_ms) = self.get_view_begin_ms().filter(|_| is_overridden) else {
             return false;
         };
+        // The validator may have been unable to sign for most of the view.
+        let begin_ms = begin_ms.max(context.overridden_ms);
         let timer = Timer::Slot(self.slot, SlotTimer::Deadline);
         let deadline_ms = begin_ms + OVERRIDDEN_VIEW_TIMEOUT_MS;
         (outbox.timers.poll_deadline(timer, deadline_ms, context.now)).is_ready()

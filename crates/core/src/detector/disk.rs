@@ -1,18 +1,25 @@
 //! Whether this validator's fsyncs are slow (L8).
 
-use crate::timing::{DISK_SETTLING_MS, SLOW_SYNC_MS};
+use crate::timing::DISK_SETTLING_MS;
+
+/// Each fsync moves the typical duration by this fraction of the difference.
+const SMOOTHING_DIVISOR: u64 = 8;
 
 /// The verdict changes once every fsync of `DISK_SETTLING_MS` has contradicted it, so one stall does not change it.
 #[derive(Default)]
-pub(crate) struct DiskMonitor {
+pub(super) struct DiskMonitor {
     is_slow: bool,
     /// When the first of the consecutive fsyncs that contradict the verdict was requested.
     contradicted_since_ms: Option<u64>,
+    /// The typical duration times `SMOOTHING_DIVISOR`.
+    smoothed_sum_ms: u64,
 }
 
 impl DiskMonitor {
-    pub fn record_sync(&mut self, requested_ms: u64, completed_ms: u64) {
-        if (completed_ms - requested_ms >= SLOW_SYNC_MS) == self.is_slow {
+    /// An fsync is slow from `threshold_ms` on.
+    pub fn record_sync(&mut self, requested_ms: u64, duration_ms: u64, threshold_ms: u64) {
+        self.smoothed_sum_ms = self.smoothed_sum_ms - self.get_typical_ms() + duration_ms;
+        if (duration_ms >= threshold_ms) == self.is_slow {
             self.contradicted_since_ms = None;
         } else if *self.contradicted_since_ms.get_or_insert(requested_ms) + DISK_SETTLING_MS
             <= requested_ms
@@ -21,9 +28,12 @@ impl DiskMonitor {
         }
     }
 
-    /// `pending_ms` is the age of the oldest fsync request that has not completed.
-    pub fn is_slow(&self, pending_ms: u64) -> bool {
-        self.is_slow || pending_ms >= DISK_SETTLING_MS
+    pub fn get_typical_ms(&self) -> u64 {
+        self.smoothed_sum_ms / SMOOTHING_DIVISOR
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
     }
 }
 
@@ -38,9 +48,9 @@ mod tests {
         duration_ms: u64,
     ) -> bool {
         for requested_ms in interval_ms.step_by(100) {
-            monitor.record_sync(requested_ms, requested_ms + duration_ms);
+            monitor.record_sync(requested_ms, duration_ms, 100);
         }
-        monitor.is_slow(0)
+        monitor.is_slow()
     }
 
     #[test]
@@ -52,11 +62,7 @@ mod tests {
         assert!(run_syncs(monitor, 2_000..2_100, 200));
         assert!(run_syncs(monitor, 2_100..3_100, 5));
         assert!(!run_syncs(monitor, 3_100..3_200, 5));
-    }
-
-    #[test]
-    fn a_sync_that_does_not_complete_is_slow() {
-        let monitor = DiskMonitor::default();
-        assert_eq!([999, 1_000].map(|ms| monitor.is_slow(ms)), [false, true]);
+        run_syncs(monitor, 3_200..9_000, 5);
+        assert_eq!(monitor.get_typical_ms(), 5);
     }
 }

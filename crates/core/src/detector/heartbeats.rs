@@ -6,7 +6,7 @@ use delmora_types::ValidatorIndex;
 
 use super::rate_limit::RateLimit;
 use crate::context::Context;
-use crate::message::Liveness;
+use crate::message::{Heartbeat, Liveness};
 use crate::outbox::Outbox;
 use crate::{Committee, Message, timing};
 
@@ -17,11 +17,15 @@ const MAX_WATCHED_COUNT: usize = 2 * WATCHER_COUNT;
 const ALARMS_PER_SILENCE: u64 = 2;
 /// A peer's longest gap falls by 1 ms with this many heartbeats.
 const GAP_DECAY_HEARTBEATS: u32 = 4;
+/// A duration of fsyncs grows by this much each time that it is passed on, so that old and distant ones fade.
+const SYNC_HOP_MS: u64 = 10;
 
 #[derive(Default)]
 struct Watch {
     /// `None` while the peer has not asked to be watched.
     interval_ms: Option<u64>,
+    /// See [`Heartbeat::sync_ms`].
+    sync_ms: u64,
     last_heartbeat_ms: u64,
     heartbeat_count: u32,
     /// The longest recent time between two heartbeats, which covers retransmissions and scheduling delays.
@@ -86,7 +90,12 @@ impl Heartbeats {
 
     /// Sends the heartbeats if they are due, and returns when the next ones are. Without a quorum no
     /// view depends on them, so they stop.
-    pub fn send_due_heartbeats(&mut self, context: &Context, outbox: &mut Outbox) -> u64 {
+    pub fn send_due_heartbeats(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sync_ms: u64,
+    ) -> u64 {
         let (now_ms, peers) = (context.now.monotonic_ms, &context.peers);
         if now_ms < self.next_send_ms {
             return self.next_send_ms;
@@ -104,8 +113,15 @@ impl Heartbeats {
             true => now_ms + interval_ms.max(timing::SILENCE_SLACK_MS),
             false => now_ms + interval_ms,
         };
-        let interval_ms = interval_ms.try_into().unwrap_or(u16::MAX);
-        let heartbeat = Liveness::Heartbeat { interval_ms };
+        // A validator whose watched peers all have slow disks thus learns of the fast ones beyond them.
+        let sync_ms =
+            (self.get_fastest_sync_ms()).map_or(sync_ms, |ms| sync_ms.min(ms + SYNC_HOP_MS));
+        let [interval_ms, sync_ms] =
+            [interval_ms, sync_ms].map(|ms| ms.try_into().unwrap_or(u16::MAX));
+        let heartbeat = Liveness::Heartbeat(Heartbeat {
+            interval_ms,
+            sync_ms,
+        });
         outbox.send_message(watchers, Message::Liveness(heartbeat));
         self.next_send_ms
     }
@@ -115,10 +131,11 @@ impl Heartbeats {
         &mut self,
         context: &Context,
         sender: ValidatorIndex,
-        interval_ms: u64,
+        heartbeat: Heartbeat,
     ) -> u64 {
-        let now_ms = context.now.monotonic_ms;
+        let (now_ms, interval_ms) = (context.now.monotonic_ms, heartbeat.interval_ms.into());
         let watch = self.watches.entry(sender).or_default();
+        watch.sync_ms = heartbeat.sync_ms.into();
         watch.heartbeat_count = watch.heartbeat_count.wrapping_add(1);
         if watch.heartbeat_count.is_multiple_of(GAP_DECAY_HEARTBEATS) {
             watch.max_gap_ms = watch.max_gap_ms.saturating_sub(1);
@@ -131,6 +148,13 @@ impl Heartbeats {
         watch.alarm_count = 0;
         now_ms
             + (context.peers.get_timing()).get_heartbeat_timeout_ms(interval_ms, watch.max_gap_ms)
+    }
+
+    /// Returns the lowest typical duration of an fsync that a watched peer reports.
+    pub fn get_fastest_sync_ms(&self) -> Option<u64> {
+        let watches = self.watches.values();
+        let current = watches.filter(|watch| watch.interval_ms.is_some() && watch.alarm_count == 0);
+        current.map(|watch| watch.sync_ms).min()
     }
 
     pub fn stop_watching(&mut self, peer: ValidatorIndex) {

@@ -8,7 +8,7 @@ mod rate_limit;
 
 use delmora_types::ValidatorIndex;
 
-pub(crate) use self::disk::DiskMonitor;
+use self::disk::DiskMonitor;
 pub(crate) use self::health::HealthReporter;
 use self::heartbeats::Heartbeats;
 use self::rate_limit::RateLimit;
@@ -38,6 +38,7 @@ struct PeerState {
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     heartbeats: Heartbeats,
+    disk: DiskMonitor,
     peers: ValidatorTable<PeerState>,
     /// The peers whose probe the next poll sends.
     unsent_probes: Vec<ValidatorIndex>,
@@ -56,6 +57,26 @@ impl FailureDetector {
         self.heartbeats.stop_watching(peer);
     }
 
+    /// Load slows the fsyncs of all validators, and delays their results in this thread's queue.
+    fn get_slow_sync_ms(&self, context: &Context) -> u64 {
+        (context.get_timing_with(0))
+            .get_slow_sync_ms(self.heartbeats.get_fastest_sync_ms().unwrap_or(0))
+    }
+
+    pub fn record_sync(&mut self, context: &Context, requested_ms: u64) {
+        let duration_ms = context.now.monotonic_ms - requested_ms;
+        (self.disk).record_sync(requested_ms, duration_ms, self.get_slow_sync_ms(context));
+    }
+
+    /// L8. An fsync that does not complete counts too.
+    pub fn is_disk_slow(&self, context: &Context, outbox: &Outbox) -> bool {
+        let pending_ms = (outbox.get_oldest_request_ms())
+            .map_or(0, |requested_ms| context.now.monotonic_ms - requested_ms);
+        self.disk.is_slow()
+            || (pending_ms.checked_sub(timing::DISK_SETTLING_MS))
+                .is_some_and(|excess_ms| excess_ms >= self.get_slow_sync_ms(context))
+    }
+
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -63,9 +84,8 @@ impl FailureDetector {
         message: Liveness,
     ) {
         match message {
-            Liveness::Heartbeat { interval_ms } => {
-                let due_ms =
-                    (self.heartbeats).record_heartbeat(context, sender, interval_ms.into());
+            Liveness::Heartbeat(heartbeat) => {
+                let due_ms = self.heartbeats.record_heartbeat(context, sender, heartbeat);
                 self.schedule_check(context, due_ms);
             }
             Liveness::Unwatch => self.heartbeats.stop_watching(sender),
@@ -144,7 +164,9 @@ impl FailureDetector {
             if delay_ms > context.peers.get_timing().get_probe_slack_ms() / 2 {
                 context.peers.record_own_pause();
             }
-            let heartbeat_ms = self.heartbeats.send_due_heartbeats(context, outbox);
+            let heartbeat_ms =
+                self.heartbeats
+                    .send_due_heartbeats(context, outbox, self.disk.get_typical_ms());
             let watch_ms = self.raise_alarms(context, outbox);
             let probe_ms = self.check_probes(context, outbox);
             self.next_check_ms = heartbeat_ms.min(watch_ms).min(probe_ms);

@@ -6,14 +6,22 @@ use delmora_types::ValidatorIndex;
 /// A message of the failure detector. A probe is a status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Liveness {
-    /// Asks the recipient to watch the sender, which sends it a message at least every `interval_ms`.
-    Heartbeat { interval_ms: u16 },
+    Heartbeat(Heartbeat),
     /// The recipient is no longer a watcher of the sender.
     Unwatch,
     /// A heartbeat of this validator is overdue at the sender.
     Alarm(ValidatorIndex),
     /// Replaces the sender's last one, and expires after two status periods.
     Health(Health),
+}
+
+/// Asks the recipient to watch the sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The sender sends the recipient a message at least this often.
+    pub interval_ms: u16,
+    /// The typical duration of an fsync at the sender or near it, with which the recipient compares its own.
+    pub sync_ms: u16,
 }
 
 /// What a validator has observed of itself and of the recipient. All is false by default.

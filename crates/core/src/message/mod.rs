@@ -21,7 +21,7 @@ pub use self::agreement::{
 };
 pub use self::data::{BatchOffer, Envelope, Item, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Route};
 pub use self::key_list::KeyList;
-pub use self::liveness::{Health, Liveness};
+pub use self::liveness::{Health, Heartbeat, Liveness};
 pub use self::recovery::{
     CheckpointVote, Echo, ExecutionVote, Position, RejoinAnswer, Status, Watermark,
 };

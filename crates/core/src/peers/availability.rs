@@ -72,7 +72,7 @@ impl Peers {
         let was_reachable = self.is_quorum_reachable();
         self.quorum_reachable_since_ms = (has_quorum && !was_paused)
             .then(|| self.quorum_reachable_since_ms.unwrap_or(self.now_ms));
-        self.has_reached_quorum |= has_quorum;
+        self.first_quorum_ms = self.first_quorum_ms.or(self.quorum_reachable_since_ms);
 
         // Peers rightly find a paused process silent, and retract that one round trip after it resumes.
         let is_unheard = self.get_silence_counted_from_ms() + self.timing.far_round_trip_ms
@@ -80,7 +80,7 @@ impl Peers {
             && self.count_validators(|peer| self.get_health(peer).is_recipient_silent)
                 > self.committee.get_max_faults();
         let (own_health, _) = &mut self.peers[self.own_index].health;
-        own_health.is_isolated = self.has_reached_quorum && (is_unheard || !has_quorum);
+        own_health.is_isolated = self.first_quorum_ms.is_some() && (is_unheard || !has_quorum);
         self.slow_disk_count = self.count_validators(|peer| self.get_health(peer).is_disk_slow);
 
         let mut has_changed = was_reachable != self.is_quorum_reachable();
@@ -143,11 +143,9 @@ impl Peers {
         self.peers[peer].failed_ms
     }
 
-    /// L6: returns whether `peer` is unreachable or rejoining, or was so just now.
+    /// L6: returns whether `peer` is unreachable, or has been so recently that it may still be catching up.
     pub fn is_recovering(&self, peer: ValidatorIndex) -> bool {
-        self.is_unreachable(peer)
-            || (self.get_status(peer)).is_some_and(|status| status.signs_above.is_none())
-            || self.now_ms < self.peers[peer].recovering_until_ms
+        self.is_unreachable(peer) || self.now_ms < self.peers[peer].recovering_until_ms
     }
 
     /// L4: returns whether a backup would probably be quicker than `leader`, which may be this validator.

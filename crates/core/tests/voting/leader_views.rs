@@ -164,9 +164,9 @@ fn l5_leader_views_are_timed_out_while_one_proposer_wins_every_slot() {
 /// KB200. The block is the failed leader's own, so the schedule does not pass over that leader.
 #[test]
 fn l6_a_view_that_fails_while_the_chain_is_behind_makes_its_leader_a_suspect() {
-    let mut voter = Harness::start_voter();
+    let mut voter = start_early_voter(|_| true);
+    voter.advance_clock(3_000);
     let mut anchors = vec![NETWORK.genesis.get_network_id(); WINDOW as usize];
-    voter.responsive_peers = voter.quorum.0.into();
     // The slot above the window is overdue.
     let mut now_ms = START_MS + WINDOW * SLOT_INTERVAL_MS + 1_000;
     voter.advance_clock(now_ms - START_MS);

@@ -1,7 +1,7 @@
 //! Attacks on the failure detector (L7, L8).
 
 use delmora_core::Message;
-use delmora_core::message::{Health, Liveness};
+use delmora_core::message::{Health, Heartbeat, Liveness};
 use rand::Rng;
 
 use super::{Actor, Behavior};
@@ -49,7 +49,7 @@ impl Behavior for FalseAlarms {
                 is_recipient_silent: true,
             };
             actor.broadcast(Message::Liveness(Liveness::Health(health)));
-            actor.broadcast(Message::Liveness(Liveness::Heartbeat { interval_ms: 0 }));
+            actor.broadcast(Message::Liveness(Liveness::Heartbeat(Heartbeat::default())));
         }
     }
 }

@@ -146,23 +146,16 @@ fn a_leader_that_is_still_rejoining_becomes_no_suspect() -> Verdict {
         bank_load: None,
         ..Scenario::new_reference(1, 4)
     };
-    let mut simulation = start_network(scenario, 3_000)?;
-    let slot = simulation.get_tip() + 2;
-    let (all, leader) = (simulation.get_all(), simulation.get_leader(slot, 0));
-    simulation.run_with_fault(Fault::Crash(all, Crash::Kill), 1_000)?;
-    let hold = simulation.start_fault(Fault::Link {
-        from: all - leader.into(),
-        to: leader.into(),
-        effect: LinkEffect::Delay {
-            percent: 100,
-            delay_ms: 400..=400,
-        },
-    })?;
-    simulation.run_for(1_500)?;
-    simulation.end_fault(hold)?;
-    simulation.run_for(10_000)?;
-    assert!(simulation.get_event_count(Event::CertifiedInBackupView) > 0);
-    assert_eq!(simulation.get_event_count(Event::TimedOutFailedLeader), 0);
+    for start_ms in (3_000..5_000).step_by(250) {
+        let mut simulation = start_network(scenario.clone(), start_ms)?;
+        simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), 1_000)?;
+        simulation.run_for(8_000)?;
+        assert_eq!(
+            simulation.get_event_count(Event::TimedOutFailedLeader),
+            0,
+            "{start_ms}"
+        );
+    }
     Ok(())
 }
 
@@ -227,7 +220,7 @@ fn nobody_declines_to_lead_while_over_f_disks_are_slow() -> Verdict {
     let mut simulation = start_wide_area_network()?;
     simulation.start_fault(Fault::SlowDisk {
         validators: simulation.get_minority(1),
-        delay_ms: 120,
+        delay_ms: 200,
     })?;
     simulation.run_for(4_000)?;
     let timeout_count = simulation.get_event_count(Event::TimedOutEarly);

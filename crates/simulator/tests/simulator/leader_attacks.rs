@@ -2,6 +2,7 @@
 //! The network has `DELMORA_SIMULATOR_VALIDATORS` validators, or at least 22.
 
 use clap::Parser;
+use delmora_core::Event;
 use delmora_simulator::{BenchmarkOptions, BenchmarkReport, run_benchmark};
 
 use crate::support::create_scenario;
@@ -162,6 +163,7 @@ fn uniformly_slow_validators_keep_the_fast_path() {
     let report = run_benchmark(&BenchmarkOptions::parse_from(command.split(' '))).unwrap();
     let [fast_count, backup_count, coin_count] = report.slot_counts;
     assert!(report.overall.p50_ms > 750, "not saturated: {report}");
+    assert_eq!(report.summary.get_event_count(Event::ReportedSlowDisk), 0);
     assert!(
         20 * backup_count <= fast_count && coin_count + report.overall.unfinished_count == 0,
         "{report}"
