@@ -44,7 +44,7 @@ The schedule already excludes the leaders of the last `f` slots. Taking the best
 | The same 9 spread among the 25 | 360/528 | 371/533 | 395/547 |
 | us-east and us-west in turn | 363/532 | 373/540 | 396/553 |
 
-CENTRAL
+In the simulator, `--central-leaders` gives 343/509, 343/509 and 343/512, which is about 24/26 less than the row above.
 
 **It is a switch.** The worst case is today's, `f` slots. But today an attacker leads a third of the slots in short runs, and one who owns the listed regions would get the worst case in every cycle, unseen by L6 if it leaves out one bank.
 The ranking is a governed list of regions, and no matrix of round trips: operators must approve it either way, and the list is what they can judge.
@@ -55,4 +55,4 @@ A first measurement showed no gain at all. Benchmarks never ran the simulator's 
 
 ## The seal margin
 
-SEAL
+Unchanged at 20 ms. A smaller one has failed on machines before, and could not be measured on them again.
