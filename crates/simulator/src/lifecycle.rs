@@ -204,6 +204,7 @@ impl Simulation {
             ingress,
             files,
             finalizer: Finalizer::new(tip),
+            delayed_ledger_tasks: Default::default(),
             monotonic_offset_ms,
             inbox: Vec::new(),
             is_inbox_scheduled: false,

@@ -1,12 +1,13 @@
 //! One simulated machine, and the validator process that may be running on it.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
 
 use delmora_core::{
     FairQueue, Ingress, Input, Lane, Membership, Replica, ReplyCredits, RuntimeRecord,
 };
-use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
+use delmora_persistence::{Finalizer, GroupWriter, LedgerTask, WalGroup};
 use delmora_storage::{Ledger, MemoryFileSystem};
 use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Checkpoint, Slot, ValidatorIndex};
@@ -76,6 +77,8 @@ pub(crate) struct Process {
     /// `None` unless [`crate::Scenario::uses_real_storage`].
     pub files: Option<Files>,
     pub finalizer: Finalizer,
+    /// They reach `finalizer` in order, each no earlier than its time.
+    pub delayed_ledger_tasks: VecDeque<(u64, LedgerTask)>,
     /// The monotonic clock is the virtual clock plus this.
     pub monotonic_offset_ms: i64,
     pub inbox: Vec<Arrival>,

@@ -125,12 +125,31 @@ impl Simulation {
 
     /// Queues `task`, whose result is due after `delay_ms`.
     pub(crate) fn submit_ledger_task(&mut self, node: NodeIndex, delay_ms: u64, task: LedgerTask) {
-        self.get_running_process(node).finalizer.push_task(task);
+        // A wake-up runs every task of the finalizer, so synced blocks would overtake their own cost.
+        let is_delayed = self.scenario.charges_costs
+            && matches!(
+                task,
+                LedgerTask::Finalize {
+                    is_logged: false,
+                    ..
+                }
+            );
+        let due_ms = self.queue.now_ms + delay_ms;
+        let process = self.get_running_process(node);
+        match is_delayed || !process.delayed_ledger_tasks.is_empty() {
+            true => process.delayed_ledger_tasks.push_back((due_ms, task)),
+            false => process.finalizer.push_task(task),
+        }
         self.schedule_work(node, delay_ms, Work::RunLedgerTasks { is_retry: false });
     }
 
     pub(crate) fn run_ledger_tasks(&mut self, node: NodeIndex, is_retry: bool) -> Verdict {
-        if self.get_running_process(node).is_ledger_retry_scheduled && !is_retry {
+        let (now_ms, process) = (self.queue.now_ms, self.get_running_process(node));
+        let tasks = &mut process.delayed_ledger_tasks;
+        while let Some((_, task)) = tasks.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
+            process.finalizer.push_task(task);
+        }
+        if process.is_ledger_retry_scheduled && !is_retry {
             return Ok(());
         }
         let has_failed = self.access_ledger(node, |finalizer, store| {
