@@ -13,10 +13,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
-| [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
-| [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
-| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
-| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 
@@ -141,6 +137,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB112](kb112-operator-certificate-fails-submit.md) | An operator's certificate failed `submit` | Fixed | None |
 | [KB113](kb113-timeout-after-partitions.md) | Partitions lengthened a timeout | Fixed | A path that stalls for 6 s reconnects, as in 0.3.1 |
 | [KB114](kb114-long-json-strings.md) | Long JSON strings were uncharged | Fixed | A JSON transfer above 64 KiB is rejected |
+| [KB115](kb115-accept-timeout-growth.md) | Idle connections extended the accept timeout | Fixed † | Slow handshakes can need more attempts |
 | [KB116](kb116-history-of-another-chain.md) | The index adopted a fork's history | Fixed † | A disk that is lost before this release's first start rebuilds all history |
 | [KB117](kb117-restart-after-an-override.md) | A restart undid an override | Fixed | One unlink and fsync |
 | [KB118](kb118-unproved-paid-before-date.md) | `paid_before_date` had no proof | Fixed | A re-dated file can exit with 3 until its deadline; reads of the statement |
@@ -171,7 +168,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB168](kb168-revoked-authority-of-the-same-name.md) | An authority with the same name locked out clients | Fixed | That of KB167 |
 | [KB170](kb170-batch-check-without-the-upgrade-proof.md) | The earlier number of KB231 | Fixed | That of KB231 |
 | [KB185](kb185-delta-list-without-its-base.md) | A delta list withdrew revocations | Fixed † | None recorded |
-| [KB186](kb186-dials-congest-a-narrow-link.md) | Dials congested a narrow link | Fixed; see KB270 | A dial after a long partition is up to 1 s late, or 8 s on a slow path |
+| [KB186](kb186-dials-congest-a-narrow-link.md) | Dials congested a narrow link | Fixed | A dial after a long partition is up to 1 s late, or 8 s on a slow path |
 | [KB187](kb187-send-queues-of-faulty-peers.md) | Faulty peers held send queues | Fixed | One allocation for each message; temporary files |
 | [KB188](kb188-untrusted-certificate-hides-an-expiry.md) | An untrusted certificate hid an expiry | Fixed | None recorded |
 | [KB189](kb189-latency-spike-delays-recovery.md) | A latency spike delayed later recoveries | Fixed | None recorded |
@@ -206,6 +203,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Gone with version 1 | None |
 | [KB260](kb260-full-disk-counts-as-a-signer.md) | A full disk counted as a signer | Fixed | A validator with a failing archive loses its views |
 | [KB261](kb261-approvers-of-a-scheduled-set.md) | `propose` stated the old quorum | Fixed | None |
+| [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages filled 0.5 kB/s | Fixed † | Statuses are rarer while round trips exceed their period |
 | [KB271](kb271-unwritten-messages-on-a-hung-disk.md) | Messages for a hung disk were unbounded | Fixed | A burst far ahead of the disk is sent again |
 | [KB272](kb272-kernel-receive-buffers.md) | Faulty peers filled kernel buffers | Fixed † | A link carries 2 to 4 MiB in a round trip |
 | [KB273](kb273-deferral-in-the-future.md) | A clock step prolonged a deferral | Fixed | Two origins can then seal one transfer |
@@ -222,7 +220,9 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB290](kb290-converted-references.md) | A converted reference pays again | Fixed | References are printable ASCII |
 | [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Gone with version 1 | None |
 | [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Gone with version 2 | None |
+| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | A limit; validators report it | None |
 | [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | A request that is over 6 s deep in a backlog can be sent twice |
+| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set does not exit | A limit; it reports the cause | One entry for each peer |
 | [KB300](kb300-recorded-row-paid-without-a-batch-id.md) | A recorded row was paid again after release 0.1.0 | Fixed | One more lookup for each resumed row, on a network that began with version 1 |
 | [KB301](kb301-outage-exits-like-an-invalid-file.md) | An outage gave the exit status of an invalid file | Fixed | `verify` and `reconcile` have exit status 3 |
 | [KB302](kb302-renewal-pays-an-unnamed-batch.md) | A renewal paid a file of release 0.1.0 again | Fixed | One more lookup for each row, on a network that began with version 1 |
@@ -249,3 +249,16 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB403](kb403-s3-proxy-variables.md) | The S3 store followed `http_proxy` | Fixed | A proxy needs an option |
 | [KB404](kb404-verify-counts-another-validator.md) | `verify --config` counted another validator's answer | Fixed | A partial list of endpoints gives exit status 3 |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counted as a voter | Fixed | None |
+
+## Limits that were confirmed
+
+Each was examined again, from its record and not by a new experiment. None halts the chain, loses data or gives a wrong answer.
+
+| Id | Limit | Why it stays |
+|---|---|---|
+| KB83 | Statements get 503 until their index is rebuilt | A statement is a hash chain from the member's first entry, so a file needs the one before it. Peers could supply files, but a client already has other validators, and the rebuild yields to votes on purpose |
+| KB84 | Exports slow a lookup, and an absence in cold history is `indeterminate` while that store hangs | The permits bound memory, and the lookup no longer fails. Any other answer than `indeterminate` would be a guess about data that cannot be read |
+| KB100 | In a halt at a handover, the last slots have no proof without a quorum of the ended set | `f + 1` of its keys may be retired and stolen, and the new set has signed nothing. No smaller set of signers is safe |
+| KB288, KB330 | An unreadable segment counts as stored until it is read | Only a read shows it. The scrub's rate bounds the delay, and a retirement requires a complete read |
+| KB305 | Its search of earlier windows was incomplete for the first dates of a chain | That search no longer exists. The entries of release 0.1 are permanent, so `refuse_unnamed_payments` makes one lookup, and sends nothing if it is `indeterminate`. Its `unknown` is unproved, like that of any lookup |
+| KB390 | `verify` needs a validator to tell two chains of one genesis apart | Both have valid signatures, so no file can say which one the operators kept |
