@@ -40,7 +40,7 @@ const RETRY_STORM_LIMITS: &[Limit] = &[
 /// The longest runs come first, so that they start first.
 pub(super) const CASES: &[Case] = &[
     use_targets("bench repeated-halts --machine-costs"),
-    // Catching up at 15 times the reference load needs more than 300 Mbit/s.
+    // Catching up at 30 times the reference load needs more than 300 Mbit/s.
     use_targets("bench-sync --cpu-cost-factor 3 --outage-s 45"),
     use_targets("bench retry-storm --machine-costs"),
     // At 100 validators each of these three takes a quarter of an hour or more.

@@ -354,7 +354,12 @@ impl Change {
                 "the change adds and removes no validator"
             );
             let max_faults = Configuration::compute_max_faults(participants.len());
-            check_range("fault_margin", fault_margin.into(), 1..=max_faults as u64)?;
+            ensure!(
+                (1..=max_faults).contains(&(fault_margin as usize)),
+                "fault_margin",
+                "found {fault_margin}, but a margin is at least 1, and a set of {} validators tolerates {max_faults} faults",
+                participants.len()
+            );
         }
         let dealing_bytes =
             RECORD_OVERHEAD_BYTES + participants.len() * DEALING_BYTES_PER_VALIDATOR;
