@@ -11,7 +11,7 @@ Eviction moved a segment in about 30 s while one filled in 16, so the archive gr
 | One part was sent at a time, and not during the next local read | Three parts are in flight. At 150 ms a request, S3 would have carried about 30 MB a second (calculated; no slow store was measured) |
 | Buffers of 8 MiB or more, which jemalloc unmaps at once, so every page faulted | Parts of 5 MiB, reads of at most 4 MiB, and no growth by doubling |
 | A directory was written through the page cache: 11% of all CPU, and one fsync of a whole segment within a timeout of 30 s | Direct I/O, by the code that the simulated store now runs too. The read-back therefore reaches the device |
-| The statement index hashed each body twice with a seeded XXH3 | Its checksum folds the SHA-256 that the block already has. A read of a statement pays that hash instead. A negative count marks such a run, so earlier files open |
+| The statement index hashed each body twice with a seeded XXH3 | **Reverted.** The checksum folded the SHA-256 that the block already has, and a negative count marked such a run. Earlier files opened, but after a rollback release 0.4.0 read such a run as empty, and served a statement with 13 of 1,115 transfers, which only its proof exposed. Its own gain was never measured, and the figures below include it |
 | Its file searched 64 slots for each of 10,000 members | A cursor for each slot |
 
 Rejected: hashing the parts without checking the extents would upload one wrong read unnoticed. Verifying the object's records after the upload would first replace a good object by a damaged one, and takes over 512 requests.

@@ -1,7 +1,7 @@
 //! Where a segment holds each member's transfers of one slot.
 
 use ahash::AHashMap;
-use delmora_types::{EncodedBody, FinalizedBlock, Hash, MemberId, Outcome, Slot};
+use delmora_types::{FinalizedBlock, MemberId, Outcome, Slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The encoded [`Run`] of each member with a transfer in one slot.
@@ -29,8 +29,9 @@ fn write_integer(output: &mut Vec<u8>, value: u64) {
 
 impl RunEncoder {
     #[inline]
-    fn add_body(&mut self, offset: u64, length: u64, hash: &Hash) {
-        self.checksum = add_body_hash(self.checksum, hash);
+    fn add_body(&mut self, offset: u64, body: &[u8]) {
+        let length = body.len() as u64;
+        self.checksum = extend_checksum(self.checksum, body);
         self.count += 1;
         write_integer(&mut self.ranges, offset.wrapping_sub(self.previous.0));
         write_integer(&mut self.ranges, length.wrapping_sub(self.previous.1));
@@ -40,7 +41,7 @@ impl RunEncoder {
     fn encode_into(&self, slot: Slot, output: &mut Vec<u8>) {
         output.push(slot.0 as u8);
         output.extend((self.checksum as u32).to_le_bytes());
-        write_integer(output, self.count.wrapping_neg());
+        write_integer(output, self.count);
         output.extend_from_slice(&self.ranges);
     }
 }
@@ -52,19 +53,16 @@ impl SlotLocations {
         let batches = finalized.block.iter_batch_items(&finalized.outcomes);
         let batches = batches.take_while(|_| finalized.execution.is_some());
         for ((batch, outcomes), batch_offset) in batches.zip(batch_offsets) {
-            for ((transfer, hash), outcome) in
-                batch.iter().zip(batch.get_body_hashes()).zip(outcomes)
-            {
+            for (transfer, outcome) in batch.iter().zip(outcomes) {
                 if *outcome != Outcome::Applied {
                     continue;
                 }
-                let body = batch.locate_body(transfer);
-                let (offset, length) = (batch_offset + body.start as u64, body.len() as u64);
+                let offset = batch_offset + batch.locate_body(transfer).start as u64;
                 let (debtor, creditor) =
                     (transfer.get_debtor_member(), transfer.get_creditor_member());
-                (encoders.entry(debtor).or_default()).add_body(offset, length, hash);
+                (encoders.entry(debtor).or_default()).add_body(offset, transfer.get_body());
                 if creditor != debtor {
-                    (encoders.entry(creditor).or_default()).add_body(offset, length, hash);
+                    (encoders.entry(creditor).or_default()).add_body(offset, transfer.get_body());
                 }
             }
         }
@@ -114,20 +112,18 @@ impl SlotLocations {
 pub(super) struct Run {
     pub slot: Slot,
     /// Of the bodies. It also fails if a repair has moved them.
-    checksum: u32,
-    /// Release 0.4.0 and earlier ones hashed the bodies themselves.
-    is_checksum_of_hashes: bool,
+    pub checksum: u32,
     /// The start and end offset of each body, in block order.
     pub ranges: Vec<(u64, u64)>,
 }
 
-/// The block has each body's SHA-256 already. The odd factor makes the result depend on the order.
 #[inline]
-fn add_body_hash(checksum: u64, hash: &Hash) -> u64 {
-    let prefix = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-    (checksum ^ prefix)
-        .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-        .rotate_left(32)
+fn extend_checksum(checksum: u64, body: &[u8]) -> u64 {
+    xxh3_64_with_seed(body, checksum)
+}
+
+pub(super) fn compute_checksum<'a>(bodies: impl Iterator<Item = &'a [u8]>) -> u32 {
+    bodies.fold(0, extend_checksum) as u32
 }
 
 impl Run {
@@ -138,16 +134,6 @@ impl Run {
             .sum()
     }
 
-    /// Returns whether `bodies`, which were read from `ranges`, match the checksum.
-    pub fn has_bodies(&self, bodies: &[EncodedBody]) -> bool {
-        let bodies = Vec::from_iter(bodies.iter().map(EncodedBody::as_bytes));
-        let checksum = match self.is_checksum_of_hashes {
-            true => Hash::compute_many(&bodies).iter().fold(0, add_body_hash),
-            false => (bodies.iter()).fold(0, |seed, body| xxh3_64_with_seed(body, seed)),
-        };
-        checksum as u32 == self.checksum
-    }
-
     /// Removes one run from the front of `input`. Its slot is one of the 256 from `first_slot` on.
     pub fn decode_prefix(input: &mut &[u8], first_slot: Slot) -> Option<Self> {
         let slot =
@@ -155,8 +141,7 @@ impl Run {
         let checksum = u32::from_le_bytes(*input.split_off(..size_of::<u32>())?.first_chunk()?);
         let mut read_integer = || leb128::read::signed(input).ok();
         let (mut offset, mut length) = (0u64, 0u64);
-        let signed_count = read_integer()?;
-        let ranges = (0..signed_count.unsigned_abs()).map(|_| {
+        let ranges = (0..read_integer()?).map(|_| {
             offset = offset.checked_add_signed(read_integer()?)?;
             length = length.checked_add_signed(read_integer()?)?;
             Some((offset, offset + length))
@@ -164,7 +149,6 @@ impl Run {
         Some(Self {
             slot,
             checksum,
-            is_checksum_of_hashes: signed_count < 0,
             ranges: ranges.collect::<Option<_>>()?,
         })
     }
@@ -172,47 +156,17 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
-    use delmora_types::{Signature, TransferBody};
-
     use super::*;
 
+    /// After a rollback, release 0.4.0 reads these bytes.
     #[test]
-    fn both_kinds_of_checksum_accept_only_their_bodies_in_order() {
-        let [first, second] = [1, 2].map(|amount_minor| {
-            let body = TransferBody {
-                amount_minor,
-                currency: "EUR".into(),
-                ..TransferBody::default()
-            };
-            body.with_signature(Signature([7; 64])).unwrap()
-        });
-        let transfers = [first.as_ref(), second.as_ref()];
-        let mut current = Vec::new();
-        let hashes = transfers.map(|transfer| transfer.compute_body_hash());
-        let mut encoder = RunEncoder::default();
-        encoder.add_body(10, 5, &hashes[0]);
-        encoder.add_body(20, 6, &hashes[1]);
-        encoder.encode_into(Slot(3), &mut current);
-        let earlier_checksum = (transfers.iter()).fold(0, |seed, transfer| {
-            xxh3_64_with_seed(transfer.get_body(), seed)
-        });
-        let earlier = [
-            &[3],
-            &earlier_checksum.to_le_bytes()[..4],
-            &[2, 10, 5, 10, 1],
-        ]
-        .concat();
-
-        let [first, second] = transfers.map(EncodedBody::from);
-        for encoding in [current, earlier] {
-            let run = Run::decode_prefix(&mut &encoding[..], Slot(1)).unwrap();
-            assert_eq!(
-                (run.slot, &run.ranges[..]),
-                (Slot(3), &[(10, 15), (20, 26)][..])
-            );
-            assert!(run.has_bodies(&[first.clone(), second.clone()]));
-            assert!(!run.has_bodies(&[second.clone(), first.clone()]));
-            assert!(!run.has_bodies(&[first.clone(), first.clone()]));
-        }
+    fn a_run_has_the_released_encoding() {
+        let (mut encoder, mut encoding) = (RunEncoder::default(), Vec::new());
+        encoder.add_body(10, b"first");
+        encoder.add_body(20, b"second");
+        encoder.encode_into(Slot(3), &mut encoding);
+        let checksum = xxh3_64_with_seed(b"second", xxh3_64_with_seed(b"first", 0));
+        let expected = [&[3], &checksum.to_le_bytes()[..4], &[2, 10, 5, 10, 1]].concat();
+        assert_eq!(encoding, expected);
     }
 }

@@ -8,7 +8,7 @@ use delmora_types::{
 };
 
 use super::file::PeriodFile;
-use super::locations::Run;
+use super::locations::{Run, compute_checksum};
 use super::{Period, StatementIndex};
 use crate::{Result, StorageError};
 
@@ -105,7 +105,12 @@ impl StatementIndex {
         let mut bytes = self.archive.read_ranges(first.slot, &ranges)?;
         let decode_run =
             |run: &Run| match EncodedBody::decode_all(bytes.split_to(run.count_bytes())) {
-                Ok(bodies) if run.has_bodies(&bodies) => Ok(bodies),
+                Ok(bodies)
+                    if compute_checksum(bodies.iter().map(EncodedBody::as_bytes))
+                        == run.checksum =>
+                {
+                    Ok(bodies)
+                }
                 // Either the block is damaged, which this read records, or a repair has moved it.
                 _ => {
                     let (finalized, _) = self.index_block(run.slot)?;
