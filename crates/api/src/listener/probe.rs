@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::http::{Request, StatusCode};
+use axum::body::Body;
+use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
@@ -51,11 +52,14 @@ pub(super) async fn serve_probe(
         .max_header_list_size(BUFFER_BYTES as u32);
     let answered = CancellationToken::new();
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        let response = match answered.is_cancelled() {
+        let mut response = match answered.is_cancelled() {
             true => StatusCode::TOO_MANY_REQUESTS.into_response(),
             false => answer_probe(&state, &client, request.uri().path()),
         };
         answered.cancel();
+        if request.method() == Method::HEAD {
+            *response.body_mut() = Body::empty();
+        }
         std::future::ready(Ok::<_, Infallible>(response))
     });
     let http = builder.serve_connection(TokioIo::new(stream), service);

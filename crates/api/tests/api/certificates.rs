@@ -75,6 +75,10 @@ async fn a_client_without_a_certificate_gets_only_the_status_of_the_health_check
                 status,
                 "{path}"
             );
+            let url = fixture.get_as(&client, path).await.unwrap().url().clone();
+            let response = client.head(url).send().await.unwrap();
+            assert_eq!(response.status(), status, "HEAD {path}");
+            assert_eq!(response.text().await.unwrap(), "", "HEAD {path}");
         }
         fixture.backend.ledger.lock().unready_reason = Some("validator 7 is silent".into());
         let response = fixture.get_as(&client, "/readyz").await.unwrap();

@@ -235,6 +235,9 @@ fn a_validator_votes_after_it_moves_to_another_port() {
         "configuration set-address {new_address} --key-file key-2.json --config member.toml"
     );
     assert_fails_with(path, &set_address, "so nothing was changed");
+    let other_address = &network.keys.genesis.get_validators()[1].address;
+    let set_other_address = set_address.replace(&new_address, other_address);
+    assert_fails_with(path, &set_other_address, "is the address of validator 1");
     assert_prints(
         path,
         &format!("{set_address} --skip-probe"),
