@@ -56,6 +56,20 @@ From the second variant with 0.85 X on, members share the whole credit before th
 - **Flooders** do not lower `X` by keeping the workers busy, unlike the rule that release 0.4.0 removed. `transfer-flooder,false-demand` with eight times the CPU costs has a settled p99 of 3.7 s against 4.5 s, and a maximum of 10.6 against 9.3 s.
 - **The cost:** at `healthy --cpu-cost-factor 20 --validators 13`, just past saturation, the small banks' p99 falls from 4.4 to 2.1 s, and that of all transfers rises from 4.1 to 6.1 s.
 
+On real processes with a quarter of a core each and single signatures, for a surge of 13 s, with the limit and without it. Other work disturbed the machine.
+
+| Network | | Goodput, a second | Small banks' p99, s | Mean from slot start to finalization, s |
+|---|---|---|---|---|
+| 7 validators, 16,000 offered | Without | 4,307, 4,526 | 7.5, 9.0 | 3.9, 3.1 |
+| | With | 4,198, 3,840 | 6.0, 6.3 | 0.9, 1.0 |
+| | Only from a load of 70% on | 5,680, 1,811 | 5.4, infinite | 1.2, 4.6 |
+| 4 validators, 18,000 offered | Without | 7,571, 8,331, 8,650 | 3.0, 2.2, 2.2 | 0.7, 0.6, 0.6 |
+| | With | 8,121, 7,229, 7,668 | 3.1, 3.6, 3.2 | 0.7, 0.7, 0.7 |
+| | Only from a load of 70% on | 7,216, 8,783, 9,193 | 2.9, 3.1, 2.6 | 0.7, 0.6, 0.7 |
+
+**So it is a trade-off.** It keeps the chain on time where verification is the limit, for 6 to 9% of the goodput. With four validators admission is the limit, and small banks wait longer with it.
+It never applies where the workers cannot all be busy, as with 100 processes that each count 32 cores.
+
 **The target of 1.5 s is missed.** At ten times the load a small bank waits 1.2 s for admission, which the simulator runs only when no job does, 0.3 s for a seal, 0.4 s for a proposal and 0.7 s for the block (medians).
 With admission at 4 us a transfer instead of the simulator's 20, the p99 is 2.4 s. The small banks then offer 67 to 155 transfers a second each, against a max-min share of about 130,
 and origins get equal shares although they have different numbers of banks. Weighting origins by their members would give front-runners more, and was not built.
@@ -101,6 +115,10 @@ The settled p99 of `repeat-flooder,silent-relay,abstainer,premature-timeouts` at
 
 A wrong guess was that its tail is batches that silent relays drop. Sending every batch of an origin that has resent to the proposer too gave 1,324 to 1,906, sending an omitted batch
 to all peers 1,364 to 2,398, and doing that one block earlier 1,444 to 3,637. None is kept.
+
+Under `transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts` at 16 validators, honest origins deferred for 5 to 7 s to flooders, which always have a backlog.
+An origin without a backlog of its own now waits for no co-holder unless the chain is behind. The slowest transfers of seeds 1, 2, 3 and 7 took 7.1, 9.3, 7.7 and 7.7 s in release 0.4.0,
+5.7, 11.4, 8.3 and 6.2 s without that rule, and 4.3, 8.5, 7.5 and 7.3 s with it. A `retry-storm` of 60 s is unchanged.
 
 At 100 validators `retry-storm` now clears in 7.7 s with 1.0% of repeats, against 7.9 s and 2.2%. `fallback-storm` clears in 4.3 s, which misses 4 s. The first nine blocks take 1.5 s and are a third full, since they are proposed before the origins' credit has crossed the links of 300 Mbit/s.
 With exactly a quorum (13 validators, a halt of 20 s) the backlog clears in 3.8 s, and 30 of the 36 blocks after the first nine are over 90% full.
