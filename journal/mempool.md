@@ -85,8 +85,10 @@ and origins get equal shares although they have different numbers of banks. Weig
 | An origin seals 1.1 times its share of a block for each target | 28.2, 25.7, 28.7 | 29.8, 27.3, 28.4 | 32.1, 32.0, 31.3 |
 | Both | 27.2, 27.5, 25.8 | 27.8, 27.1, 29.8 | 34.5, 32.3, 31.0 |
 
-Neither is kept. With both, blocks are nearly full while a backlog waits, and with fsyncs of 1.4 s the goodput rises only from 34 to 37% of the capacity. So the credit is not the limit, but the rate of slots:
-eight are active (D1), each needs three fsyncs in a row, and at 500 ms 95 of 232 slots missed view 0.
+Neither is kept: the gain is within the noise. With both, blocks are nearly full while a backlog waits, but 95 of 232 slots miss view 0 at 500 ms, and at 1.4 s the goodput rises only from 34 to 37% of the capacity.
+
+Proposals have since left before their fsync (V7). At 1.4 s the goodput of seeds 1 and 2 is then 37 and 31%, and with 16 active slots instead of eight 34 and 38%. So no one of these limits is the cause.
+A credit of twelve blocks exceeds the pool's memory bound, and the simulator stops it. KB14 stays open. Its known miss stays too, although seed 1 now meets the limit, since seed 2 does not.
 
 ## Spare room while a backlog waits
 
