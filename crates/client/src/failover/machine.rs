@@ -14,7 +14,8 @@ use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
 use super::timing::{
-    EARLY_SEND_INTERVAL, MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing,
+    EARLY_SEND_INTERVAL, MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF,
+    SEAL_JITTER, Timing,
 };
 
 /// Settings of a [`Failover`].
@@ -532,6 +533,9 @@ impl Failover {
             let seal_at = self.schedule.find_seal_time(due_at);
             self.selector
                 .expect_seal(seal_at.unwrap_or(now + slot_interval));
+            if let Some(seal_at) = seal_at.filter(|seal_at| *seal_at < now + SEAL_JITTER) {
+                self.selector.expect_seal(seal_at + slot_interval);
+            }
             if self.get_queued_bytes() == 0 && self.backlog.find_sendable_time().is_none() {
                 self.emptied_at = now;
                 self.linger_until = now + self.timing.get_linger(self.get_longest_wait());

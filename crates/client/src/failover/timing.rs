@@ -51,6 +51,8 @@ pub(super) const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after an announced seal by which the batch has left the validator.
 pub(super) const SEAL_PROBE_DELAY: Duration = Duration::from_millis(15);
+/// A request that is sent this shortly before the last time for a seal may reach only the next one.
+pub(super) const SEAL_JITTER: Duration = Duration::from_millis(5);
 /// The response time assumed of a validator that is still connecting, or receiving a backlog.
 pub(super) const COLD_RESPONSE_TIME: Duration = Duration::from_millis(500);
 /// How much later a standby of the next rank, or in a suspected region, is chosen. It exceeds any

@@ -50,6 +50,20 @@ fn the_onset_of_a_regional_failure_is_short() {
 }
 
 #[test]
+fn a_freeze_after_a_request_has_just_missed_its_seal_is_noticed_at_the_next_seal() {
+    let mut network = Network::start("aab", 0);
+    network.submit_transfer();
+    network.run_for(998);
+    network.one_way_ms[HOME] = 5;
+    network.submit_transfer();
+    network.run_for(100);
+    network.behaviors[..2].fill(Behavior::Frozen);
+    network.drain_transfers();
+    let max_ms = network.get_max_latency_ms();
+    assert!(max_ms <= 850, "{max_ms}");
+}
+
+#[test]
 fn a_late_receipt_from_before_a_stall_does_not_delay_the_failover() {
     let mut network = Network::start("aab", 7);
     // The last slot with a batch of the region loses its leader.
