@@ -19,6 +19,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use delmora_types::Configuration;
+use memmap2::MmapOptions;
 
 use self::collector::RowCollector;
 pub use self::column::Column;
@@ -80,7 +81,7 @@ impl TransferFile {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        SpooledFile::spool_bytes(bytes.to_vec(), configuration, options).map(Self::from)
+        SpooledFile::spool_bytes(&mut bytes.to_vec(), configuration, options).map(Self::from)
     }
 
     /// Validates one transfer that is given as column values, such as command line arguments.
@@ -130,10 +131,25 @@ impl SpooledFile {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        let mut bytes = Vec::new();
-        let byte_count = reader.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+        let mut reader = reader.take(MAX_FILE_BYTES + 1);
+        // A vector is copied as it grows, and the allocator keeps freed pages for seconds.
+        let mut mapping = (MmapOptions::new().len(MAX_FILE_BYTES as usize + 1))
+            .no_reserve_swap()
+            .map_anon();
+        let mut vector = Vec::new();
+        let bytes = match &mut mapping {
+            Ok(mapping) => {
+                let byte_count = std::io::copy(&mut reader, &mut &mut mapping[..])?;
+                &mut mapping[..byte_count as usize]
+            }
+            // The address space is limited.
+            Err(_) => {
+                reader.read_to_end(&mut vector)?;
+                &mut vector
+            }
+        };
         ensure!(
-            byte_count as u64 <= MAX_FILE_BYTES,
+            bytes.len() as u64 <= MAX_FILE_BYTES,
             InvalidInput(format!(
                 "the file exceeds the limit of {MAX_FILE_BYTES} bytes; split it"
             ))
@@ -142,7 +158,7 @@ impl SpooledFile {
     }
 
     fn spool_bytes(
-        mut bytes: Vec<u8>,
+        mut bytes: &mut [u8],
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
@@ -154,11 +170,11 @@ impl SpooledFile {
         let encoding = encoding_rs::Encoding::for_label(label.as_bytes())
             .ok_or_else(|| anyhow!("--encoding {label:?} is unknown"))?;
         // A copy of the text would double the memory.
-        let actual = encoding_rs::Encoding::for_bom(&bytes).map_or(encoding, |(actual, _)| actual);
+        let actual = encoding_rs::Encoding::for_bom(bytes).map_or(encoding, |(actual, _)| actual);
         if actual.is_ascii_compatible() {
-            normalize_line_endings_in_place(&mut bytes);
+            bytes = normalize_line_endings_in_place(bytes);
         }
-        let (text, encoding, is_malformed) = encoding.decode(&bytes);
+        let (text, encoding, is_malformed) = encoding.decode(bytes);
         if is_malformed {
             let line = 1 + text
                 .split('\u{fffd}')
@@ -176,7 +192,7 @@ impl SpooledFile {
             !encoding.is_ascii_compatible()
                 || encoding == encoding_rs::UTF_8
                 || bytes.is_ascii()
-                || str::from_utf8(&bytes).is_err(),
+                || str::from_utf8(bytes).is_err(),
             "the file is valid UTF-8, which --encoding {label} would garble; omit --encoding"
         );
         let text = normalize_line_endings(text);

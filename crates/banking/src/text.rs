@@ -14,18 +14,19 @@ pub(crate) fn normalize_line_endings(text: Cow<'_, str>) -> Cow<'_, str> {
 }
 
 /// Like [`normalize_line_endings`], for the bytes of an encoding that extends ASCII.
-pub(crate) fn normalize_line_endings_in_place(bytes: &mut Vec<u8>) {
-    if !bytes.contains(&b'\r') {
-        return;
-    }
-    let mut previous = 0;
-    bytes.retain_mut(|byte| {
-        let is_kept = (std::mem::replace(&mut previous, *byte), *byte) != (b'\r', b'\n');
-        if *byte == b'\r' {
-            *byte = b'\n';
+pub(crate) fn normalize_line_endings_in_place(bytes: &mut [u8]) -> &mut [u8] {
+    let (mut length, mut start) = (0, 0);
+    while let Some(offset) = memchr::memchr(b'\r', &bytes[start..]) {
+        bytes.copy_within(start..start + offset, length);
+        (start, length) = (start + offset + 1, length + offset);
+        if bytes.get(start) != Some(&b'\n') {
+            bytes[length] = b'\n';
+            length += 1;
         }
-        is_kept
-    });
+    }
+    bytes.copy_within(start.., length);
+    length += bytes.len() - start;
+    &mut bytes[..length]
 }
 
 /// Makes `text` safe as a CSV cell: an apostrophe precedes whatever a spreadsheet could evaluate, and
