@@ -220,3 +220,47 @@ The p99 of `region-outage` is not the client's either. It is 737 for the banks t
 With real partitions, banks that knew two frozen validators and one that was cut off still had transfers open 14 s after the heal. On the virtual clock they took 23.9 s: the backlog had gone to a frozen validator,
 the budget released 3 s of it, and late results earned no refund. The budget now withholds only requests whose validator has answered every probe since (`69629cf`), and that case takes under 5 s.
 Also exempting every resubmission to the same validator raised resubmissions past saturation to 57%.
+
+## One flow control
+
+### Problem
+
+The client guessed its validator's capacity twice: with a congestion window that shrank on `overloaded`, and with a retry budget. Neither told a bank's own backlog from a faulty validator.
+So a large bank at a saturated validator always found a faster standby, moved, and sent its transfers again (KB15). Validators now state a window, their progress and their impairment.
+
+### Design
+
+| Rule | What it replaces | What bounds a liar |
+|---|---|---|
+| The open bytes follow the stated window, or 4 MiB without one | The congestion window | A blocked bank moves to a window four times as large, after 1.5 s if its receipts are timely and otherwise after 8 s |
+| A bank that fills half of its window takes a latency of 4 s, and 500 ms more silence, for its own backlog | Nothing | Beyond that, canaries and copies run as before |
+| A request stays with a validator that was left while that finalizes *earlier* requests. One that it has skipped goes at once | The retry budget and its three kinds of refund | 6 s |
+| A rising `decided_slot` restarts the stall timeout | Nothing | 2 s without a receipt |
+| An impaired validator is left for a standby that is not, by a probe that is sent 100 ms later | A stall and a proof of three slots | A standby that has just recovered does not count, so the end of a halt moves nothing either |
+
+`uplink.rs` stays: no validator sees a bank's slow link, and an idle one states a large window. `send_schedule.rs` times requests for seals, which is no flow control.
+The module has about as many lines as before, since impairment and progress are new.
+
+### What failed
+
+- **A move to any window four times as large after 1.5 s.** An idle standby always states one, so every overloaded bank moved. A correct validator cuts the window only while the bank's transfers queue there, so timely receipts now select the short timeout.
+- **A pause of one slot after each refusal,** as the wire rules suggest. Three refusals then equal the stall timeout. With nothing open, the pause starts at 25 ms.
+- **Validators that state no window** have lost the budget's protection. In the simulator's `saturation` with such validators, 280,727 transfers were resubmitted instead of 149,588, at a goodput of 85.0 instead of 85.7%.
+  `failovers_past_saturation_resubmit_a_bounded_share` now needs its model validators to state a window; without one, 13,082 are resubmitted where it allows 1,140. That concerns release 0.4.0 during an upgrade.
+
+### Traced onsets
+
+Sixteen real validators and 48 banks on four contended cores, 3,000 transfers a second, with the failure detector. `RUST_LOG=delmora_client=trace` logs each request.
+`region-outage` had maxima of 892, 1,132, 921, 949, 894 and 867 ms, and `gray-failure` 1,434 and 1,451.
+
+| ms | The transfer of 1,132 ms |
+|---|---|
+| 0 | It is sent at the last time for a seal, and apparently misses it |
+| 15 | The probe for that seal is answered. The validator freezes before the next, at 250 |
+| 396 | The next probe, after 375 ms of silence. The other banks of the region had probed at about 265 |
+| 436, 501 | The standbys are probed, one answers, and the bank moves |
+| 570 | Its earlier transfers, which were final, have their receipts: 69 ms at a round trip of 64 |
+| 1,120 | The receipt, after a normal latency without the region |
+
+So such a request is now followed by a probe after both seals. The slowest transfer of another run, 921 ms, was at a live validator and waited for a frozen leader's slot.
+In `gray-failure` the validator reports its isolation about 490 ms after the first lost request, and the bank moves 170 ms later.
