@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use delmora_client::{BlockFollower, Error, StatementFollower};
 use delmora_types::api::StatementPart;
-use delmora_types::{FinalizedBlock, Hash, Header, Outcome, Transfer};
+use delmora_types::{FinalizedBlock, Outcome};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tokio::sync::{Mutex, mpsc};
-use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
@@ -28,26 +27,8 @@ pub enum Follower {
     Statement(Box<StatementFollower>),
 }
 
-struct ExpandedBlock {
-    header: Header,
-    parent_chain_hash: Hash,
-    chain_hash: Hash,
-    transfers: Vec<(Transfer, Outcome)>,
-}
-
-async fn expand_block(block: FinalizedBlock) -> ExpandedBlock {
-    let outcomes = block.iter_outcomes();
-    ExpandedBlock {
-        header: *block.block.get_header(),
-        parent_chain_hash: block.parent_chain_hash,
-        chain_hash: block.link.chain_hash,
-        transfers: Vec::from_iter(outcomes.map(|(item, outcome)| (item.to_transfer(), outcome))),
-    }
-}
-
-enum Content<B = JoinHandle<ExpandedBlock>> {
-    /// Giving each transfer its bundle path costs as much as verifying it, so each block gets a task.
-    Block(B),
+enum Content {
+    Block(Box<FinalizedBlock>),
     Part(StatementPart),
 }
 
@@ -81,7 +62,7 @@ async fn produce_items(mut follower: Follower, sender: mpsc::Sender<Message>) ->
     while let Ok(permit) = sender.reserve().await {
         let result = match &mut follower {
             Follower::Blocks(blocks) => (blocks.next_block().await)
-                .map(|block| block.map(|block| Content::Block(tokio::spawn(expand_block(block))))),
+                .map(|block| block.map(|block| Content::Block(Box::new(block)))),
             Follower::Statement(parts) => {
                 (parts.next_part().await).map(|part| part.map(Content::Part))
             }
@@ -99,22 +80,24 @@ async fn produce_items(mut follower: Follower, sender: mpsc::Sender<Message>) ->
 /// The last slot that an item covers, and the item.
 type Item = (u64, Py<PyAny>);
 
-fn build_block(py: Python<'_>, block: ExpandedBlock) -> PyResult<Item> {
+fn build_block(py: Python<'_>, finalized: &FinalizedBlock) -> PyResult<Item> {
     static BLOCK: RecordClass = RecordClass::new("delmora", "Block");
     static OUTCOMES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let outcomes = OUTCOMES.import(py, "delmora.records", "OUTCOMES")?;
     let (mut applied, mut skipped) = (Vec::new(), Vec::new());
-    for (transfer, outcome) in block.transfers {
-        let transfer = SignedTransfer::wrap_transfer(py, transfer)?;
-        match outcome {
-            Outcome::Applied => applied.push(transfer),
-            _ => skipped.push((transfer, outcomes.get_item(outcome as u8)?)),
+    for (batch, batch_outcomes) in finalized.block.iter_batch_items(&finalized.outcomes) {
+        for (index, outcome) in batch_outcomes.iter().enumerate() {
+            let transfer = SignedTransfer::wrap_batch_item(py, batch, index)?;
+            match outcome {
+                Outcome::Applied => applied.push(transfer),
+                _ => skipped.push((transfer, outcomes.get_item(*outcome as u8)?)),
+            }
         }
     }
-    let header = build_header(py, &block.header)?;
-    let (parent_hash, hash) = (block.parent_chain_hash.0, block.chain_hash.0);
+    let header = build_header(py, finalized.block.get_header())?;
+    let (parent_hash, hash) = (finalized.parent_chain_hash.0, finalized.link.chain_hash.0);
     let item = BLOCK.build_instance(py, (header, parent_hash, hash, applied, skipped))?;
-    Ok((block.header.slot.0, item.unbind()))
+    Ok((finalized.link.slot.0, item.unbind()))
 }
 
 fn build_part(py: Python<'_>, part: StatementPart) -> PyResult<Item> {
@@ -123,7 +106,8 @@ fn build_part(py: Python<'_>, part: StatementPart) -> PyResult<Item> {
     let mut slots = Vec::new();
     for slot in part.iter_slots() {
         let bodies = slot.transfers.iter();
-        let bodies = Vec::from_iter(bodies.map(|body| EncodedBody(body.to_unsigned_transfer())));
+        let bodies =
+            Vec::from_iter(bodies.map(|body| EncodedBody::from(body.to_unsigned_transfer())));
         let fields = (slot.slot.0, slot.timestamp_ms, slot.first_number, bodies);
         slots.push(SLOT.build_instance(py, fields)?);
     }
@@ -144,25 +128,18 @@ impl Stream {
         self.connection.get_session(py)?;
         let receiver = self.receiver.get_value().cloned();
         let receiver = receiver.expect("an inherited stream is opened again");
-        let build_panic_error = || PyRuntimeError::new_err("the follower has panicked");
         let started_at = Instant::now();
         let future = async move {
             while let Some((time, result)) = receiver.lock().await.recv().await {
                 // A failure from before this call may have ended since.
                 if result.is_ok() || time >= started_at {
-                    return Ok(match result.map_err(convert_client_error)? {
-                        Some(Content::Block(task)) => {
-                            Some(Content::Block(task.await.map_err(|_| build_panic_error())?))
-                        }
-                        Some(Content::Part(part)) => Some(Content::Part(part)),
-                        None => None,
-                    });
+                    return result.map_err(convert_client_error);
                 }
             }
-            Err(build_panic_error())
+            Err(PyRuntimeError::new_err("the follower has panicked"))
         };
         Task::spawn(py, future, |py, content| match content {
-            Some(Content::Block(block)) => build_block(py, block).map(Some),
+            Some(Content::Block(block)) => build_block(py, &block).map(Some),
             Some(Content::Part(part)) => build_part(py, part).map(Some),
             None => Ok(None),
         })

@@ -2,7 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use delmora_types::{MemberId, Signature, Transfer, TransferBody, TransferRef};
+use delmora_types::{Batch, MemberId, Signature, Transfer, TransferBody, TransferRef};
 use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -94,11 +94,34 @@ pub fn encode_body(transfer: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
 
 /// A transfer's body in wire form. `decode_body` gives all fields; the properties are faster for totals.
 #[pyclass(frozen, subclass, module = "delmora")]
-pub struct EncodedBody(pub Transfer);
+pub struct EncodedBody(Storage);
+
+enum Storage {
+    Own(Transfer),
+    /// The index in a batch. A bundled transfer's own path costs more than its verification, so it is
+    /// built only on demand.
+    Shared(Batch, usize),
+}
+
+impl From<Transfer> for EncodedBody {
+    fn from(transfer: Transfer) -> Self {
+        Self(Storage::Own(transfer))
+    }
+}
 
 impl EncodedBody {
     fn get_fields(&self) -> TransferRef<'_> {
-        self.0.as_ref()
+        match &self.0 {
+            Storage::Own(transfer) => transfer.as_ref(),
+            Storage::Shared(batch, index) => batch.get_transfer(*index).expect("the batch has it"),
+        }
+    }
+
+    fn to_transfer(&self) -> Transfer {
+        match &self.0 {
+            Storage::Own(transfer) => transfer.clone(),
+            Storage::Shared(..) => self.get_fields().to_transfer(),
+        }
     }
 }
 
@@ -110,7 +133,7 @@ fn decode_parts(body: &[u8], signature: [u8; 64]) -> PyResult<Transfer> {
 impl EncodedBody {
     #[new]
     fn new(body: &[u8]) -> PyResult<Self> {
-        decode_parts(body, [0; 64]).map(Self)
+        decode_parts(body, [0; 64]).map(Self::from)
     }
 
     #[getter]
@@ -205,12 +228,18 @@ pub struct SignedTransfer;
 
 impl SignedTransfer {
     pub fn wrap_transfer(py: Python<'_>, transfer: Transfer) -> PyResult<Py<Self>> {
-        let base = PyClassInitializer::from(EncodedBody(transfer));
+        let base = PyClassInitializer::from(EncodedBody::from(transfer));
+        Py::new(py, base.add_subclass(Self))
+    }
+
+    /// The result keeps `batch` in memory.
+    pub fn wrap_batch_item(py: Python<'_>, batch: &Batch, index: usize) -> PyResult<Py<Self>> {
+        let base = PyClassInitializer::from(EncodedBody(Storage::Shared(batch.clone(), index)));
         Py::new(py, base.add_subclass(Self))
     }
 
     pub fn extract_transfer(object: &Bound<'_, PyAny>) -> PyResult<Transfer> {
-        Ok(object.cast::<Self>()?.as_super().get().0.clone())
+        Ok(object.cast::<Self>()?.as_super().get().to_transfer())
     }
 }
 
@@ -218,7 +247,7 @@ impl SignedTransfer {
 impl SignedTransfer {
     #[new]
     fn new(body: &[u8], signature: [u8; 64]) -> PyResult<PyClassInitializer<Self>> {
-        let base = PyClassInitializer::from(EncodedBody(decode_parts(body, signature)?));
+        let base = PyClassInitializer::from(EncodedBody::from(decode_parts(body, signature)?));
         Ok(base.add_subclass(Self))
     }
 
@@ -231,7 +260,7 @@ impl SignedTransfer {
 
     /// Return the bytes to store for a retry.
     fn encode<'py>(slf: &Bound<'py, Self>) -> Bound<'py, PyBytes> {
-        PyBytes::new(slf.py(), slf.as_super().get().0.as_bytes())
+        PyBytes::new(slf.py(), slf.as_super().get().to_transfer().as_bytes())
     }
 
     #[getter]
