@@ -6,6 +6,7 @@ use std::sync::Arc;
 use delmora_banking::anchors::{Anchor, AnchorSource};
 use delmora_banking::receipt_file::{self, ReceiptEncoder};
 use delmora_client::ProofVerifier;
+use delmora_types::Outcome;
 use delmora_types::Slot;
 use pyo3::prelude::*;
 
@@ -103,6 +104,14 @@ impl ReceiptWriter {
         for [transfer, receipt] in &proofs {
             let transfer = SignedTransfer::extract_transfer(transfer)?;
             let receipt = receipt.cast::<Receipt>()?.get();
+            if matches!(
+                receipt.receipt.find_outcome(transfer.as_ref()),
+                Ok(Outcome::LimitExceeded)
+            ) {
+                return Err(build_value_error(
+                    "the receipt is of a refusal, LIMIT_EXCEEDED; a receipts file holds only payments and markers",
+                ));
+            }
             let previous_proof = pairs.last().map(|(_, previous)| &previous.slot_proof);
             if !previous_proof.is_some_and(|proof| Arc::ptr_eq(proof, &receipt.receipt.slot_proof))
             {

@@ -1,5 +1,6 @@
 """An id takes effect at most once, whatever its deadline and however late it is repeated."""
 
+import io
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from uuid import uuid4
@@ -142,6 +143,8 @@ def test_a_payment_over_the_cap_is_refused_for_ever(tmp_path):
         receipt = refused.other_use[1]
         with pytest.raises(VerificationError, match="did not apply"):
             receipt.verify(devnet.genesis, transfers[1])
+        with pytest.raises(ValueError, match="refusal"):
+            client.write_receipts(io.StringIO(), [refused.other_use])
         [block] = client.follow_blocks(receipt.header.slot, receipt.header.slot)
         assert (block.transfers, block.skipped) == ([], [(transfers[1], Outcome.LIMIT_EXCEEDED)])
         statement = client.follow_statement(0, 1, receipt.header.slot)
