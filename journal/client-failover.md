@@ -232,21 +232,36 @@ So a large bank at a saturated validator always found a faster standby, moved, a
 
 | Rule | What it replaces | What bounds a liar |
 |---|---|---|
-| The open bytes follow the stated window, or 4 MiB without one | The congestion window | A blocked bank moves to a window four times as large, after 1.5 s if its receipts are timely and otherwise after 8 s |
-| A bank that fills half of its window takes a latency of 4 s, and 500 ms more silence, for its own backlog | Nothing | Beyond that, canaries and copies run as before |
-| A request stays with a validator that was left while that finalizes *earlier* requests. One that it has skipped goes at once | The retry budget and its three kinds of refund | 6 s |
+| The open bytes follow the stated window, or 4 MiB without one | The congestion window | A blocked bank moves to a window four times as large, after 1.5 s, or 20 s in a saturated chain |
+| A bank with 256 KiB or more in a half-full window allows 500 ms more silence. If its canary takes over 1.5 s, the chain is *saturated*, and it stays | Nothing | A standby four times as fast |
+| A request stays with a validator that was left while that finalizes *earlier* requests. One that it has skipped goes at once | The retry budget and its three kinds of refund | Four stall timeouts |
 | A rising `decided_slot` restarts the stall timeout | Nothing | 2 s without a receipt |
-| An impaired validator is left for a standby that is not, by a probe that is sent 100 ms later | A stall and a proof of three slots | A standby that has just recovered does not count, so the end of a halt moves nothing either |
+| An impaired validator is left for a standby that is not, by a probe that is sent 100 ms later, and that shows a later slot | A stall and a proof of three slots | A standby that has just recovered does not count, so the end of a halt moves nothing either |
 
 `uplink.rs` stays: no validator sees a bank's slow link, and an idle one states a large window. `send_schedule.rs` times requests for seals, which is no flow control.
 The module has about as many lines as before, since impairment and progress are new.
 
 ### What failed
 
-- **A move to any window four times as large after 1.5 s.** An idle standby always states one, so every overloaded bank moved. A correct validator cuts the window only while the bank's transfers queue there, so timely receipts now select the short timeout.
+- **Trusting the absence of `Delmora-Impaired`.** A test's proxy dropped the header, as release 0.4.0 does, and a transfer moved in a halt. Hence the later slot.
 - **A pause of one slot after each refusal,** as the wire rules suggest. Three refusals then equal the stall timeout. With nothing open, the pause starts at 25 ms.
 - **Validators that state no window** have lost the budget's protection. In the simulator's `saturation` with such validators, 280,727 transfers were resubmitted instead of 149,588, at a goodput of 85.0 instead of 85.7%.
   `failovers_past_saturation_resubmit_a_bounded_share` now needs its model validators to state a window; without one, 13,082 are resubmitted where it allows 1,140. That concerns release 0.4.0 during an upgrade.
+
+### A backlog, or a faulty validator
+
+A validator that delays a bank's batches cuts its window exactly as a saturated one does. One simulator run each, in ms: `saturation` with seven validators for 20 s, and the settled p99 of three attacks of `check-targets`.
+
+| Rule for a full window | Resubmitted in `saturation`; goodput | `slow-origin` | `repeat-flooder`, seeds 1 and 5 | `transfer-flooder`, seed 7 |
+|---|---|---|---|---|
+| The retry budget, with the earlier validators | 77,389; 86.0% | | 1,855; 1,002 | |
+| No canary below 4 s; a larger window after 8 s | 31,494; 89.8% | 1,889 | | |
+| Canaries always; a larger window after 1.5 s, and a slow start there | 85,218; 86.5% | 607 | 1,568; 1,649 (no slow start) | 2,569 |
+| It stays unless the canary takes under 750 ms | 2,402; 89.8% | 1,165 | 7,115; 1,912 | 8,763 |
+| Unless it takes under 1.5 s | 16,405; 89.8% | 607 | 1,598; 2,231 | 3,739 |
+| The same, only with 256 KiB open (chosen) | 4,504; 89.0% | | 1,619; 1,352 | 2,209 |
+
+Under attack the window collapses to under 100 kB, and so little is cheap to move. So a large bank still moves while its validator shows progress, but only if a canary shows spare capacity, and without its open transfers.
 
 ### Traced onsets
 

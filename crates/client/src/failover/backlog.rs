@@ -10,7 +10,9 @@ use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, T
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::send_queue::{Lane, QueuedTransfer, SendQueue};
-use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing};
+use super::timing::{
+    DRAIN_TIMEOUT_COUNT, MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing,
+};
 use super::transfer_map::TransferMap;
 use super::window::Window;
 
@@ -463,7 +465,7 @@ impl Backlog {
     }
 
     /// Queues the transfers whose retry or resubmission is due. A request stays with its validator for
-    /// `progress_timeout` after that has finalized an earlier one, but for `MAX_STALL_TIMEOUT` at most.
+    /// `progress_timeout` after that has finalized an earlier one, but for a few such timeouts at most.
     /// Returns the endpoints whose canary timed out.
     pub fn requeue_due_transfers(
         &mut self,
@@ -480,7 +482,8 @@ impl Backlog {
         for submission in submissions.values_mut() {
             let due_at = match submission.role {
                 Role::Draining { resend_at } if submission.progress_at > Time::ZERO => {
-                    let max_time = submission.waiting_since + MAX_STALL_TIMEOUT;
+                    let max_time =
+                        submission.waiting_since + progress_timeout * DRAIN_TIMEOUT_COUNT;
                     resend_at.max(max_time.min(submission.progress_at + progress_timeout))
                 }
                 Role::Draining { resend_at } | Role::Canary { resend_at, .. } => resend_at,

@@ -14,8 +14,7 @@ use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
 use super::timing::{
-    EARLY_SEND_INTERVAL, MAX_BACKLOG_LATENCY, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF,
-    SEAL_JITTER, Timing,
+    EARLY_SEND_INTERVAL, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, SEAL_JITTER, Timing,
 };
 
 /// Settings of a [`Failover`].
@@ -401,9 +400,8 @@ impl Failover {
                 break;
             }
         }
-        let margin = (self.selector.latency.max(2 * self.timing.slot_interval)
-            + (self.timing).get_queueing_delay(self.backlog.window.open_bytes))
-        .max(self.get_backlog_latency());
+        let margin = self.selector.latency.max(2 * self.timing.slot_interval)
+            + (self.timing).get_queueing_delay(self.backlog.window.open_bytes);
         let rank_standbys = |holders| self.selector.rank_standbys(holders);
         while !self.selector.is_chain_backlogged(now)
             && self
@@ -436,11 +434,6 @@ impl Failover {
             self.backlog.cancel_previous_routes(&mut self.outbox);
         }
         true
-    }
-
-    /// Returns the latency that the bank's own backlog explains.
-    fn get_backlog_latency(&self) -> Duration {
-        MAX_BACKLOG_LATENCY * self.backlog.window.is_backlogged(self.outbox.now).into()
     }
 
     fn get_longest_wait(&self) -> Duration {
@@ -494,11 +487,9 @@ impl Failover {
         {
             let wait =
                 (self.get_longest_wait()).min(now.saturating_sub(self.backlog.finalized_since));
-            let (min_limit, open_bytes) =
-                (self.get_backlog_latency(), self.backlog.window.open_bytes);
+            let open_bytes = self.backlog.window.open_bytes;
             if self.backlog.is_next_transfer_new()
-                && let Some(endpoint) =
-                    (self.selector).start_canary(now, wait, min_limit, open_bytes)
+                && let Some(endpoint) = (self.selector).start_canary(now, wait, open_bytes)
             {
                 // The active validator is not responsible for this transfer before `resend_at`.
                 let queued_at = self.backlog.find_sendable_time().unwrap_or(now);

@@ -37,7 +37,7 @@ struct Canary {
 enum FailureKind {
     /// A request failed, or a probe is unanswered. A replacement must answer a probe.
     Unresponsive,
-    /// It states an impairment. A replacement must state none.
+    /// It states an impairment. A replacement must state none, and show a later slot.
     Impaired,
     /// It resolves no transfer. A replacement must prove that the chain advances.
     Stalled,
@@ -46,6 +46,8 @@ enum FailureKind {
 /// The search for a replacement, for as long as one failure lasts.
 struct Search {
     started_at: Time,
+    /// The active validator's finalized slot at that time.
+    slot: Slot,
     /// The earliest time at which a qualified standby takes over, and that standby.
     replacement: Option<(Time, EndpointIndex)>,
 }
@@ -95,6 +97,10 @@ pub(super) struct Selector {
     return_backoff: Backoff,
     /// When a transfer was last seen to be late.
     late_at: Time,
+    /// See [`Window::is_backlogged`].
+    is_backlogged: bool,
+    /// That of the last canary that was finalized.
+    canary_latency: Duration,
 }
 
 impl Selector {
@@ -110,6 +116,8 @@ impl Selector {
             move_backoff: MOVE_BACKOFF,
             return_backoff: RETURN_BACKOFF,
             late_at: Time::ZERO,
+            is_backlogged: false,
+            canary_latency: Duration::MAX,
         }
     }
 
@@ -256,6 +264,7 @@ impl Selector {
         let disconnected = self.endpoints.expire_probes(outbox);
         self.route.is_disconnected |= disconnected.contains(&self.route.endpoint);
         self.update_standbys(outbox);
+        self.is_backlogged = window.is_backlogged(now);
         if is_late || window.blocked_since.is_some() {
             self.late_at = now;
         } else if now >= self.late_at.max(self.route.started_at) + RECOVERY_PERIOD {
@@ -320,6 +329,7 @@ impl Selector {
         if is_present {
             self.route.searches.entry(kind).or_insert(Search {
                 started_at: now,
+                slot: self.endpoints.states[self.route.endpoint].slot,
                 replacement: None,
             });
         } else {
@@ -331,7 +341,7 @@ impl Selector {
         let (route, kind) = (&self.route, FailureKind::Unresponsive);
         let response_time = self.endpoints.states[route.endpoint].get_response_time();
         let timeout = get_silence_timeout(response_time, window.open_bytes)
-            + self.timing.get_backlog_silence() * window.is_backlogged(outbox.now).into();
+            + self.timing.get_backlog_silence() * self.is_backlogged.into();
         let is_silent =
             (route.silent_since).is_some_and(|since| outbox.poll_timer(since + timeout));
         if is_silent && !route.searches.contains_key(&kind) {
@@ -424,6 +434,11 @@ impl Selector {
                             continue;
                         } else if !is_unimpaired {
                             search.replacement.take_if(|offer| offer.1 == candidate);
+                            continue;
+                        }
+                        // In a halt, a standby of release 0.4.0 states no impairment either.
+                        if state.slot.max(state.proved_slot) <= search.slot {
+                            endpoints.request_proof(candidate, search.slot.next(), outbox);
                             continue;
                         }
                         // A validator of the same region is probably about to notice the same cut.

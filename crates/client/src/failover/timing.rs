@@ -65,10 +65,12 @@ pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// How long a validator's claims of progress can replace receipts.
 pub(super) const MAX_UNPROVED_PROGRESS: Duration = Duration::from_secs(2);
-/// The latency up to which a bank that fills its window blames no validator.
-pub(super) const MAX_BACKLOG_LATENCY: Duration = Duration::from_secs(4);
-/// How long a validator with a queue may block transfers, before a standby with a larger window is tried.
-pub(super) const MAX_BLOCKED_TIME: Duration = Duration::from_secs(8);
+/// In a saturated chain, a bank that fills its window moves only to a validator this many times faster.
+pub(super) const SATURATED_LATENCY_RATIO: u32 = 4;
+/// A validator that was left may keep a request for this many stall timeouts, if it shows progress.
+pub(super) const DRAIN_TIMEOUT_COUNT: u32 = 4;
+/// How long a validator of a saturated chain may block transfers, before a standby with a larger window is tried.
+pub(super) const MAX_BLOCKED_TIME: Duration = Duration::from_secs(20);
 /// How much later than the active validator another one may notice the same halt.
 pub(super) const IMPAIRMENT_SKEW: Duration = Duration::from_millis(100);
 
@@ -147,6 +149,11 @@ impl Timing {
     /// Returns the wait that no transfer reaches in a healthy network.
     pub fn get_late_threshold(self) -> Duration {
         3 * self.slot_interval
+    }
+
+    /// Returns the latency of a single transfer beyond which the chain counts as saturated.
+    pub fn get_saturated_latency(self) -> Duration {
+        2 * self.get_late_threshold()
     }
 
     /// Returns how long a validator with open transfers may send nothing before it is probed.

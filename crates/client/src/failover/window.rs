@@ -12,6 +12,8 @@ const DEFAULT_WINDOW_BYTES: usize = 4 << 20;
 const MIN_WINDOW_BYTES: usize = 4 << 10;
 /// The bytes of expired transfers that may be open besides the window. No validator holds them.
 const EXPIRED_WINDOW_BYTES: usize = 2 << 20;
+/// A move with fewer open bytes adds little load. A faulty validator that decides little has such a window.
+const MIN_BACKLOG_BYTES: usize = 256 << 10;
 const MAX_OPEN_REQUEST_COUNT: usize = 960;
 
 /// Returns the window of a validator that last stated `stated_bytes`.
@@ -80,13 +82,14 @@ impl Window {
     /// Records the state after all permitted requests were sent. `is_blocked` if transfers still wait.
     pub fn record_usage(&mut self, now: Time, is_blocked: bool) {
         self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
-        if is_blocked || self.open_bytes > get_window_bytes(self.stated_bytes) / 2 {
+        let is_full = is_blocked || self.open_bytes > get_window_bytes(self.stated_bytes) / 2;
+        if is_full && self.open_bytes >= MIN_BACKLOG_BYTES {
             self.backlogged_until = now + RECOVERY_PERIOD;
         }
     }
 
-    /// Returns whether the window was recently over half full. The bank's transfers then wait for
-    /// each other, so their latency is no fault of the validator.
+    /// Returns whether a large window was recently over half full. The bank's transfers then wait for
+    /// each other, so their latency need not be the validator's fault.
     pub fn is_backlogged(&self, now: Time) -> bool {
         now < self.backlogged_until
     }

@@ -58,17 +58,33 @@ fn a_refusal_beside_a_window_is_retried_each_slot_whatever_retry_after_says() {
     assert_eq!(network.submissions.len(), 20);
 }
 
-/// KB15. The bank offers three times what a validator finalizes, and the receipts come late.
+/// KB15. The chain is slow, the bank offers far more than its window passes, and the receipts come late.
 #[test]
 fn a_bank_neither_moves_nor_resends_while_its_saturated_validator_shows_progress() {
-    let mut network = Network::start("aab", 2);
-    network.batch_capacity = 40;
-    for receipt_delay_ms in [0, 1500, 0, 1000, 0] {
-        network.receipt_delay_ms = receipt_delay_ms;
-        network.run_for(4000);
+    let mut network = Network::start("aab", 20);
+    network.batch_capacity = 400;
+    for agreement_ms in (270..1600).step_by(10) {
+        network.agreement_ms = agreement_ms;
+        network.run_for(100);
     }
-    assert_eq!(network.count_moves(), (0, 0));
-    assert!(network.latencies_ms.len() > 20 * 160 * 9 / 10);
+    for receipt_delay_ms in [0, 1500, 0, 1000] {
+        network.receipt_delay_ms = receipt_delay_ms;
+        for _ in 0..4000 {
+            (0..4).for_each(|_| _ = network.submit_transfer());
+            network.run_for(1);
+        }
+    }
+    // A canary that times out is resubmitted.
+    let (failover_count, resubmitted_count) = network.count_moves();
+    assert!(
+        failover_count == 0 && resubmitted_count <= 4,
+        "{failover_count} {resubmitted_count}"
+    );
+    assert!(
+        network.latencies_ms.len() > 8000,
+        "{}",
+        network.latencies_ms.len()
+    );
 }
 
 #[test]
@@ -129,6 +145,17 @@ fn a_bank_leaves_a_slow_disk_and_returns_when_it_has_recovered() {
     network.run_for(3000);
     assert_eq!(network.failover.get_active_endpoint(), HOME);
     assert_eq!(network.count_moves().0, 1);
+}
+
+/// So does a standby of release 0.4.0, or one behind a proxy that drops the header.
+#[test]
+fn a_halt_moves_nothing_to_a_standby_that_states_no_impairment() {
+    let mut network = Network::start("aab", 20);
+    network.is_halted = true;
+    network.run_for(400);
+    network.impairments[HOME] = Some(Impairment::Isolated);
+    network.run_for(5000);
+    assert_eq!(network.count_moves(), (0, 0));
 }
 
 #[test]

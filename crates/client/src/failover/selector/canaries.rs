@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Canary, Selector};
 use crate::failover::message::{EndpointIndex, HOME, Time};
-use crate::failover::timing::estimate_latency;
+use crate::failover::timing::{SATURATED_LATENCY_RATIO, estimate_latency};
 
 impl Selector {
     /// Returns the latency that the active validator has now: a lasting one, or that of a transfer
@@ -15,17 +15,15 @@ impl Selector {
     }
 
     /// Returns an endpoint that is due to get a canary: the recovered home validator, or any standby
-    /// while the active validator is late for no visible reason. That has finalized no transfer of the last `wait`,
-    /// and no latency up to `min_limit` is late.
+    /// while the active validator is late for no visible reason. That has finalized no transfer of the last `wait`.
     pub fn start_canary(
         &mut self,
         now: Time,
         wait: Duration,
-        min_limit: Duration,
         open_bytes: usize,
     ) -> Option<EndpointIndex> {
         let limit = self.timing.get_late_threshold() + self.timing.get_queueing_delay(open_bytes);
-        let is_slow = self.get_current_latency(wait) > limit.max(min_limit);
+        let is_slow = self.get_current_latency(wait) > limit;
         let home = self.is_home_recovered(now).then_some(HOME);
         let standbys = (self.standbys.iter().copied())
             .filter(|&standby| is_slow && !self.endpoints.ranking.is_region_avoided(now, standby));
@@ -43,7 +41,12 @@ impl Selector {
     }
 
     fn is_canary_faster(&self, now: Time, canary: &Canary, active_latency: Duration) -> bool {
+        // A canary passes the bank's own backlog at any validator. If it is late too, the chain is
+        // saturated, and a move would only add load.
+        let is_saturated =
+            self.is_backlogged && canary.latency > self.timing.get_saturated_latency();
         canary.endpoint != self.route.endpoint
+            && (!is_saturated || active_latency > canary.latency * SATURATED_LATENCY_RATIO)
             && !self.endpoints.ranking.is_avoided(now, canary.endpoint)
             && active_latency > self.timing.get_equivalent_latency(canary.latency)
     }
@@ -58,6 +61,7 @@ impl Selector {
         longest_wait: Duration,
     ) -> bool {
         let latency = now.saturating_sub(queued_at);
+        self.canary_latency = latency;
         let canary = Canary {
             endpoint,
             queued_at,
@@ -69,6 +73,7 @@ impl Selector {
             self.route.fast_canary.get_or_insert(canary);
         }
         endpoint == HOME
+            && (!self.is_backlogged || latency <= self.timing.get_late_threshold())
             && self.is_home_recovered(now)
             && latency <= self.latency + self.timing.slot_interval
     }

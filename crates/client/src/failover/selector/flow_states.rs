@@ -20,6 +20,8 @@ impl Selector {
         state.window_bytes = flow_state.window_bytes.or(state.window_bytes);
         if flow_state.impairment.is_some() {
             state.impaired_at = Some(now);
+            state.slot =
+                (flow_state.progress).map_or(state.slot, |progress| progress.finalized_slot);
         } else if state.impaired_at.take().is_some() {
             state.recovered_at = Some(now);
         }
@@ -60,9 +62,12 @@ impl Selector {
         // A correct validator cuts the window only while the bank's transfers queue there.
         // The latency of a blocked transfer includes a slot in the client's own queue.
         let latency = self.latency.max(self.route.last_latency);
-        let blocked_time = match latency < timeout + self.timing.slot_interval {
-            true => 2 * timeout,
-            false => MAX_BLOCKED_TIME,
+        let is_saturated = self.is_backlogged
+            && latency >= timeout + self.timing.slot_interval
+            && self.canary_latency > self.timing.get_saturated_latency();
+        let blocked_time = match is_saturated {
+            true => MAX_BLOCKED_TIME,
+            false => 2 * timeout,
         };
         let due_at = (blocked_since? + blocked_time).max(self.move_backoff.ends_at);
         if !outbox.poll_timer(due_at - timeout) || self.is_chain_backlogged(now) {
