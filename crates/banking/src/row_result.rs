@@ -208,10 +208,10 @@ impl RowResult {
         match (subject, status) {
             (_, RowStatus::Cancelled) => {}
             (_, RowStatus::LimitExceeded) => reasons.push(format!(
-                "{} was over the debtor's net debit cap, and is not paid; {}",
+                "{} is not paid, because it was over the debtor's net debit cap or its currency had no caps; {}",
                 describe_amount(applied.get_amount_minor().into(), applied.get_currency()),
                 match &*result.reason {
-                    "" => "to try again, submit it with --retry-refused",
+                    "" => "submit it with --retry-refused, or run `delmora transfer cancel` before paying in another way",
                     reason => reason,
                 }
             )),

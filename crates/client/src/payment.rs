@@ -164,6 +164,25 @@ impl Payment {
             key: LookupKey { key, expires_at_ms },
             content,
             first_date_ms: self.previous_date_ms.into_iter().chain(self.date_ms).min(),
+            retried_key: None,
+        })
+    }
+
+    /// Like [`Self::build_query`], for the id of the retry with `number`.
+    pub(crate) fn build_retry_query(
+        &self,
+        number: u8,
+        expires_at_ms: Option<u64>,
+        parameters: &Parameters,
+    ) -> delmora_types::Result<Query> {
+        let key = self.get_key();
+        let retry_id = delmora_types::derive_retry_id(&key.id, number);
+        Ok(Query {
+            retried_key: Some(LookupKey {
+                key,
+                expires_at_ms: self.compute_expiry_ms(parameters),
+            }),
+            ..self.build_query(retry_id, expires_at_ms)?
         })
     }
 }
@@ -176,6 +195,9 @@ pub(crate) struct Query {
     pub content: Option<Transfer>,
     /// `None` stands for the date that the deadline implies.
     pub first_date_ms: Option<u64>,
+    /// If `key` is a retry's, the payment's own key. A use is classified as one of that id, because a
+    /// reference that recurs under a later date has the same retry ids.
+    pub retried_key: Option<LookupKey>,
 }
 
 impl From<LookupKey> for Query {
@@ -184,6 +206,7 @@ impl From<LookupKey> for Query {
             key,
             content: None,
             first_date_ms: None,
+            retried_key: None,
         }
     }
 }
@@ -217,6 +240,7 @@ impl Query {
             key: key.into(),
             content,
             first_date_ms: self.first_date_ms,
+            retried_key: None,
         }
     }
 
@@ -226,12 +250,13 @@ impl Query {
         timestamp_ms: u64,
         parameters: &Parameters,
     ) -> Verdict {
+        let claim = self.retried_key.unwrap_or(self.key).into();
         IdUse::new(
             applied,
             timestamp_ms,
             self.content.as_ref().map(Transfer::as_ref),
         )
-        .classify_payment(self.key.into(), self.first_date_ms, parameters)
+        .classify_payment(claim, self.first_date_ms, parameters)
     }
 
     /// Returns the attempt's deadline, if it is known.

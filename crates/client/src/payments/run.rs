@@ -8,9 +8,7 @@ use std::mem::take;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{
-    Configuration, MemberId, Parameters, SecretKey, Transfer, derive_renewal_id, derive_retry_id,
-};
+use delmora_types::{Configuration, MemberId, Parameters, SecretKey, Transfer, derive_renewal_id};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::identity::{Caller, Selection, build_cancel_marker};
@@ -91,12 +89,12 @@ impl Item {
                     .and(payment.compute_deadline_ms(parameters));
                 payment.build_query(derive_renewal_id(&id), deadline_ms)
             }
-            Stage::RetryLookup(number) => payment.build_query(derive_retry_id(&id, number), None),
+            Stage::RetryLookup(number) => payment.build_retry_query(number, None, parameters),
             Stage::RetryId(number) => {
                 let window_ms = parameters.get_deduplication_window_ms();
                 let deadline_ms = (payment.compute_deadline_ms(parameters))
                     .or(payment.get_key().get_deadline_ms(0, window_ms));
-                payment.build_query(derive_retry_id(&id, number), deadline_ms)
+                payment.build_retry_query(number, deadline_ms, parameters)
             }
         }
         .map_err(|error| Error::InvalidTransfer(error.to_string()))

@@ -225,11 +225,17 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         file: path,
         dry_run,
         previous_date,
+        retry_refused,
         common,
         single,
-        ..
     } = arguments;
     let has_new_id = path.is_none() && single.id.is_none();
+    ensure!(
+        !(has_new_id && retry_refused),
+        InvalidInput(
+            "--retry-refused needs the --id of the refused transfer, because a new id is a new payment; nothing was sent".into()
+        )
+    );
     ensure!(
         !has_new_id || dry_run || common.network.config.is_none(),
         InvalidInput(format!(

@@ -95,6 +95,42 @@ fn a_refused_payment_is_paid_only_by_one_explicit_retry() {
 }
 
 #[test]
+fn a_paid_retry_does_not_confirm_its_reference_under_a_later_date() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let (_devnet, _) = start_devnet(directory, "--members 3 --net-debit-cap EUR=100.00");
+    let now = jiff::Timestamp::now();
+    let [first_date, later_date] =
+        [now - jiff::SignedDuration::from_hours(24), now].map(|time| time.strftime("%Y-%m-%d"));
+    let submit = "submit --to 1 --amount 150.00 --currency EUR --id RENT";
+    let first = format!("{submit} --date {first_date}");
+    assert_status(directory, &first, "limit_exceeded");
+    run_successfully(directory, "settlement set-cap --member 0 EUR=1000.00");
+    assert_status(directory, &format!("{first} --retry-refused"), "finalized");
+    let later = format!("{submit} --date {later_date}");
+    for arguments in [
+        &later,
+        &format!("{later} --retry-refused"),
+        &format!("status --id RENT --date {later_date}"),
+    ] {
+        assert_status(directory, arguments, "paid_before_date");
+    }
+    for arguments in [&first, &format!("{later} --previous-date {first_date}")] {
+        assert_status(directory, arguments, "already_finalized");
+    }
+    assert_status(directory, "status --id RENT", "finalized");
+}
+
+#[test]
+fn a_retry_without_an_id_is_an_error() {
+    assert_fails_with(
+        create_test_directory().path(),
+        "transfer submit --to 1 --amount 1 --currency EUR --retry-refused",
+        "--retry-refused needs the --id",
+    );
+}
+
+#[test]
 fn cycles_close_under_load_and_kills_and_their_positions_equal_the_blocks() {
     let directory = create_test_directory();
     let directory = directory.path();
