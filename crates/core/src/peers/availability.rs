@@ -72,7 +72,7 @@ impl Peers {
         let was_reachable = self.is_quorum_reachable();
         self.quorum_reachable_since_ms = (has_quorum && !was_paused)
             .then(|| self.quorum_reachable_since_ms.unwrap_or(self.now_ms));
-        self.has_reached_quorum |= has_quorum;
+        self.first_quorum_ms = self.first_quorum_ms.or(self.quorum_reachable_since_ms);
 
         // Peers rightly find a paused process silent, and retract that one round trip after it resumes.
         let is_unheard = self.get_silence_counted_from_ms() + self.timing.far_round_trip_ms
@@ -80,7 +80,7 @@ impl Peers {
             && self.count_validators(|peer| self.get_health(peer).is_recipient_silent)
                 > self.committee.get_max_faults();
         let (own_health, _) = &mut self.peers[self.own_index].health;
-        own_health.is_isolated = self.has_reached_quorum && (is_unheard || !has_quorum);
+        own_health.is_isolated = self.first_quorum_ms.is_some() && (is_unheard || !has_quorum);
         self.slow_disk_count = self.count_validators(|peer| self.get_health(peer).is_disk_slow);
 
         let mut has_changed = was_reachable != self.is_quorum_reachable();
@@ -90,8 +90,8 @@ impl Peers {
             has_changed |= (peer.was_responsive, peer.was_slow_leader) != current;
             if peer.was_responsive && !current.0 {
                 peer.failed_ms = Some(self.now_ms);
-            } else if !peer.was_responsive && current.0 {
-                peer.recovered_ms = peer.failed_ms.and(Some(self.now_ms));
+            } else if !peer.was_responsive && current.0 && peer.failed_ms.is_some() {
+                peer.recovering_until_ms = self.now_ms + timing::RECOVERY_MS;
             }
             (peer.was_responsive, peer.was_slow_leader) = current;
         }
@@ -145,9 +145,7 @@ impl Peers {
 
     /// L6: returns whether `peer` is unreachable, or has been so recently that it may still be catching up.
     pub fn is_recovering(&self, peer: ValidatorIndex) -> bool {
-        self.is_unreachable(peer)
-            || (self.peers[peer].recovered_ms)
-                .is_some_and(|recovered_ms| self.now_ms < recovered_ms + timing::RECOVERY_MS)
+        self.is_unreachable(peer) || self.now_ms < self.peers[peer].recovering_until_ms
     }
 
     /// L4: returns whether a backup would probably be quicker than `leader`, which may be this validator.

@@ -2,7 +2,7 @@
 
 use delmora_core::Event;
 use delmora_simulator::{
-    Fault, LinkEffect, Misbehavior, Scenario, Simulation, ValidatorSet, Verdict,
+    Crash, Fault, LinkEffect, Misbehavior, Scenario, Simulation, ValidatorSet, Verdict,
 };
 use delmora_types::api::Impairment;
 use delmora_types::{Slot, ValidatorIndex, View};
@@ -139,6 +139,26 @@ fn relays_share_the_load_while_neighbours_are_down_and_returned_validators_relay
     Ok(())
 }
 
+/// Validators that start together end their rejoins some round trips apart.
+#[test]
+fn a_leader_that_is_still_rejoining_becomes_no_suspect() -> Verdict {
+    let scenario = Scenario {
+        bank_load: None,
+        ..Scenario::new_reference(1, 4)
+    };
+    for start_ms in (3_000..5_000).step_by(250) {
+        let mut simulation = start_network(scenario.clone(), start_ms)?;
+        simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), 1_000)?;
+        simulation.run_for(8_000)?;
+        assert_eq!(
+            simulation.get_event_count(Event::TimedOutFailedLeader),
+            0,
+            "{start_ms}"
+        );
+    }
+    Ok(())
+}
+
 #[test]
 fn all_report_a_halt_and_its_end() -> Verdict {
     let mut simulation = start_wide_area_network()?;
@@ -200,7 +220,7 @@ fn nobody_declines_to_lead_while_over_f_disks_are_slow() -> Verdict {
     let mut simulation = start_wide_area_network()?;
     simulation.start_fault(Fault::SlowDisk {
         validators: simulation.get_minority(1),
-        delay_ms: 120,
+        delay_ms: 200,
     })?;
     simulation.run_for(4_000)?;
     let timeout_count = simulation.get_event_count(Event::TimedOutEarly);
