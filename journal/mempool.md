@@ -30,7 +30,8 @@ The table and the backlog landed together with the API's change, so they have no
 | Only members whose transfers the pool has from two origins, or after a duplicate in a block (chosen) | No entry in a healthy network. `repeat-flooder` at 31 validators gave the same figures as a full index in four of five seeds |
 
 It misses the first repeats of one origin, such as those that it seals again after a restart. Failovers of large banks still index their last seconds; at 400,000 to 600,000 transfers a second
-that was half of the consensus thread. A body with one copy now takes its outcome from its batch, which saves one of three passes. That gain is not measured.
+that was half of the consensus thread. A body with one copy now takes its outcome from its batch, which saves one of three passes, but the share stayed at a half:
+one fetched batch or synced block indexed a large member in all 14 blocks, for over 100 ms, just when its validator was late. Beyond 128 batches these now index nothing, and a second origin skips the older decided ones. That gain is not measured.
 
 ## The credit under CPU saturation (KB15)
 

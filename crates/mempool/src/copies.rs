@@ -13,6 +13,10 @@ use smallvec::SmallVec;
 
 use crate::body_id::{BodyId, is_decisive, to_body_id};
 
+/// Indexing more batches at once would hold up a validator that is already late. So of a member with more,
+/// older decided ones are skipped, and all are if only a fetched or synced batch suggests copies.
+const MAX_CATCH_UP_BATCHES: usize = 128;
+
 /// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.
 pub fn is_repetitive(batch: &Batch, repeat_count: usize) -> bool {
     repeat_count * 8 > batch.get_transfer_count()
@@ -65,6 +69,20 @@ struct Member {
     origin_counts: SmallVec<[(Origin, u32); 2]>,
     /// The batches whose transfers of this member are not indexed. It can list removed ones.
     unindexed: SmallVec<[HolderId; 4]>,
+}
+
+impl Member {
+    fn is_small(&self) -> bool {
+        self.unindexed.len() <= MAX_CATCH_UP_BATCHES
+    }
+
+    fn may_have_copies(&self) -> bool {
+        let offered = self
+            .origin_counts
+            .iter()
+            .filter(|(origin, _)| origin.is_some());
+        offered.count() > 1 || self.origin_counts.len() > 1 && self.is_small()
+    }
 }
 
 enum Copies {
@@ -191,7 +209,7 @@ impl CopyIndex {
                 Some((_, count)) => *count += 1,
                 None => member.origin_counts.push((origin, 1)),
             }
-            shared_members.extend((member.origin_counts.len() > 1).then_some(member_id));
+            shared_members.extend(member.may_have_copies().then_some(member_id));
         }
         self.holders.insert(id, holder);
         (shared_members.into_iter()).for_each(|member| self.index_member(member));
@@ -225,9 +243,15 @@ impl CopyIndex {
     pub fn index_member(&mut self, member: MemberId) {
         let unindexed =
             (self.members.get_mut(&member)).map(|state| mem::take(&mut state.unindexed));
-        for id in unindexed.unwrap_or_default() {
-            let segments =
-                (self.holders.get_mut(&id)).map_or(&mut [][..], |holder| &mut holder.segments);
+        let unindexed = unindexed.unwrap_or_default();
+        let old_count = unindexed.len().saturating_sub(MAX_CATCH_UP_BATCHES);
+        for (position, id) in unindexed.into_iter().enumerate() {
+            let holder = self.holders.get_mut(&id);
+            let Some(Holder { segments, .. }) =
+                holder.filter(|holder| position >= old_count || holder.outcomes.is_empty())
+            else {
+                continue;
+            };
             let first = segments.partition_point(|segment| segment.member < member);
             let segments = (segments[first..].iter_mut()).take_while(|item| item.member == member);
             let mark_indexed = |segment: &mut Segment| {
@@ -256,13 +280,16 @@ impl CopyIndex {
         batch: &Batch,
         outcomes: &[Outcome],
     ) {
-        let duplicate_ranges = batch.iter_member_ranges().filter(|(_, indexes)| {
-            holder.is_none() || outcomes[indexes.clone()].contains(&Outcome::Duplicate)
-        });
-        duplicate_ranges.for_each(|(member, _)| self.index_member(member));
+        for (member, indexes) in batch.iter_member_ranges() {
+            if outcomes[indexes].contains(&Outcome::Duplicate)
+                || holder.is_none() && self.members.get(&member).is_some_and(Member::is_small)
+            {
+                self.index_member(member);
+            }
+        }
         let Some(id) = holder else {
             for (member, indexes) in batch.iter_member_ranges() {
-                if self.members.contains_key(&member) {
+                if self.is_member_indexed(member) {
                     (self.bodies).record_outcomes(&self.holders, None, (batch, outcomes), indexes);
                 }
             }
@@ -291,7 +318,7 @@ impl CopyIndex {
         (member.flat_map(|member| &member.origin_counts)).map(|(origin, _)| *origin)
     }
 
-    /// Returns whether any batch holds a transfer of `member`, and all such transfers are indexed.
+    /// Returns whether any batch holds a transfer of `member`, and none waits to be indexed.
     pub(crate) fn is_member_indexed(&self, member: MemberId) -> bool {
         (self.members.get(&member)).is_some_and(|member| member.unindexed.is_empty())
     }

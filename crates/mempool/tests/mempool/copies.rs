@@ -66,3 +66,21 @@ fn a_synced_block_decides_the_copies_in_the_pool() {
     );
     assert_eq!(copies.count_decided(Some(holder)), 1);
 }
+
+#[test]
+fn a_large_member_is_indexed_only_for_another_origin_and_without_its_old_decided_batches() {
+    let mut copies = CopyIndex::default();
+    for id in 0..200 {
+        let batch = build_batch(&[(0, id)]);
+        let holder = copies.insert_batch(&batch, get_origin(0));
+        if id >= 10 {
+            copies.record_outcomes(Some(holder), &batch, &[Outcome::Applied]);
+        }
+    }
+    copies.insert_batch(&build_batch(&[(0, 200)]), None);
+    copies.record_outcomes(None, &build_batch(&[(0, 201)]), &[Outcome::Applied]);
+    assert_eq!(copies.get_body_count(), 0);
+    let holder = copies.insert_batch(&build_batch(&[(0, 0), (0, 199)]), get_origin(1));
+    assert_eq!(copies.get_repeats(Some(holder)).len(), 2);
+    assert_eq!(copies.get_body_count(), 10 + 127);
+}
