@@ -21,7 +21,7 @@ So this machine is 1.4 times slower than the roofline's. The profile agreed with
 
 - A bundled transfer takes 14 SHA-256 blocks, not 10: its body 3, the bundle's tree 2, the batch's leaf and tree 4, the undated body 3, the statements 1 and the index hash 1.
 - The quarter of the slots that four validators decide in a backup view are timed out because their leader counts as failed. Probably it started late, and keeps its turns among the first 64 slots.
-- With single signatures at 15,000 a second, a transfer now takes 12.1 us, of which 9.0 are Ed25519 and 3.1 the rest (one run). Before, the rest was about 5, in an overloaded run.
+- With single signatures at 15,000 a second, a transfer now takes 12.1 us, of which 9.1 are Ed25519 and 3.0 the rest (one run). Before, the rest was about 5, in an overloaded run.
 
 ## Changes
 
