@@ -68,6 +68,21 @@ Three limits did not follow the block size. At 16 MiB of unsynced blocks every a
 The memory budgets add up to 4.3 GiB at 32 MB and 8.2 GiB at 64 MB, so the aim of 4 GiB is missed on paper. They count shared batches several times, and assume a flood on every path at once.
 With a limit of 64 MB, four validators had at most 0.76 GB after 10 s at 300,000 a second, and 1.6 GB under twice that load.
 
+## The ceiling
+
+Four validators on all cores of the busy machine, with 200 banks, blocks of up to 64 MB, and steps of 4 and 6 s. Longer ones did not fit the disk.
+
+| Offered a second | Goodput | p99, ms |
+|---|---|---|
+| 300,000, on an earlier build | 306,000 | 2,129, with failovers at its start |
+| 400,000 | 372,000, 316,000, 357,000 | 656, 2,038, 1,408 |
+| 500,000 | 363,000 | Unfinished |
+| 600,000 | 357,000, 248,000 | Unfinished |
+
+A step's goodput omits what is in flight at its end, so only the first run at 400,000 kept up. **The next limit is the consensus thread.** At 600,000 it was runnable 81% of the time and got 0.4 cores, while `ledger` was runnable 34% and the disk, which writes 1 GB/s, kept no thread waiting over 10%.
+Half of that thread is the index of copies. One fetched batch, synced block or duplicate makes it index all of a member's transfers in about 14 blocks, just when the validator is late, and stalls of 2 s follow.
+A bound on that work in one turn is the next step. It was not tried, so this cause rests on the profile alone. After it come `network` with its batch lane, and `ledger`, at about 1.0 and 0.55 us a transfer.
+
 ## Not done
 
 | Option | Why not |
@@ -96,6 +111,7 @@ A slot has 168 signatures in certificates, 110 on envelopes and 24 on votes, and
 | Remedy | Result |
 |---|---|
 | Voters gather late batches for 10 or 30 ms instead of 2 | In the simulator, 2.8 and 2.3 jobs a slot instead of 3.1, at most 2% less CPU, and a p99 of 589 and 593 ms instead of 587. Not kept |
+| A voter waits as long as a batch is late, up to 60 ms | On a late machine a slot has up to 14 jobs instead of 3, which doubles their CPU. The guess was that late batches cause them. With real processes the count did not fall (4,190 and 13,716 against 2,910 and 6,336, with much noise), so they probably come from batches that follow their proposal. Not kept |
 | Each validator pinned to one of eight groups of four cores, or to one core | 75 and 65 ms instead of 58, and a p99 of 3.4 and 6.0 s instead of 1.6, in one run each. The busy machine makes that inconclusive. Not kept |
 | Cached decompressed keys | Not built. Decompression is 6% of the CPU, and half of it is for the signatures' own points. No library has a ZIP-215 batch that takes such keys |
 | The core runs on the network thread when it is idle | Not built. It would save most of the core's wake-ups, about 6% by calculation, but a long turn or a full WAL would then stall the links |
