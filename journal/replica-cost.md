@@ -81,7 +81,7 @@ Four validators on all cores of the busy machine, with 200 banks, blocks of up t
 
 A step's goodput omits what is in flight at its end, so only the first run at 400,000 kept up. **The next limit is the consensus thread.** At 600,000 it was runnable 81% of the time and got 0.4 cores, while `ledger` was runnable 34% and the disk, which writes 1 GB/s, kept no thread waiting over 10%.
 Half of that thread is the index of copies. One fetched batch, synced block or duplicate makes it index all of a member's transfers in about 14 blocks, just when the validator is late, and stalls of 2 s follow.
-A bound on that work in one turn is the next step. It was not tried, so this cause rests on the profile alone. After it come `network` with its batch lane, and `ledger`, at about 1.0 and 0.55 us a transfer.
+A bound on that work in one turn is the next step. It was not tried, so this cause rests on the profile alone, and dedicated cores would give the thread twice the time. After it come `network` with its batch lane, and `ledger`, at about 1.0 and 0.55 us a transfer.
 
 ## Not done
 
