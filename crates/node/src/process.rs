@@ -79,6 +79,9 @@ fn build_api_runtime(io_thread_count: usize) -> Result<Runtime, Error> {
     };
     builder
         .worker_threads(io_thread_count)
+        // Admitted work, which other threads wake, gets every second turn. With the default, it gets
+        // one in 31 or fewer while sockets have new requests.
+        .global_queue_interval(2)
         .enable_all()
         .thread_name_fn(get_thread_name)
         // At a thread limit, a thread that has exited cannot be replaced.

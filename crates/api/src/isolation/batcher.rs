@@ -14,6 +14,17 @@ use crate::error::ApiError;
 const REFUSAL_WEIGHT_DIVISOR: usize = 8;
 
 type OutputSender<Output> = oneshot::Sender<Result<Output, ApiError>>;
+type OutputReceiver<Output> = oneshot::Receiver<Result<Output, ApiError>>;
+
+fn send_outputs<Output>(senders: Vec<OutputSender<Output>>, result: Result<Vec<Output>, ApiError>) {
+    let mut outputs = result.map(Vec::into_iter);
+    for sender in senders {
+        let _ = sender.send(match &mut outputs {
+            Ok(outputs) => Ok(outputs.next().expect("each input has an output")),
+            Err(error) => Err(error.clone()),
+        });
+    }
+}
 
 /// How an input is scheduled.
 #[derive(Clone, Copy, Default)]
@@ -89,40 +100,56 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         input: Input,
         process: impl Fn(Vec<Input>) -> F + Send + 'static,
     ) -> Result<Output, ApiError> {
-        let (sender, receiver) = oneshot::channel();
-        let needs_task = {
-            let mut queue = self.queue.lock();
-            let ticket: Ticket = ticket.into();
-            let ([client, connection], weight) = (ticket.flow_keys, ticket.weight);
-            let flow = queue
-                .items
-                .open_flow(client, weight)
-                .open_flow(connection, weight);
-            flow.push_back(Item {
-                ticket,
-                input,
-                sender,
-            });
-            queue.queued_weight += weight;
-            let needs_task = self.can_start_batch(queue.queued_weight, queue.running_count);
-            queue.running_count += usize::from(needs_task);
-            needs_task
-        };
-        if needs_task {
+        let (receiver, needs_worker) = self.push_item(ticket.into(), input);
+        if needs_worker {
             let batcher = self.clone();
             tokio::spawn(async move {
                 while let Some((inputs, senders)) = batcher.take_batch() {
-                    let mut outputs = process(inputs).await.map(Vec::into_iter);
-                    for sender in senders {
-                        let _ = sender.send(match &mut outputs {
-                            Ok(outputs) => Ok(outputs.next().expect("each input has an output")),
-                            Err(error) => Err(error.clone()),
-                        });
-                    }
+                    send_outputs(senders, process(inputs).await);
                 }
             });
         }
         receiver.await.map_err(|_| ApiError::shutting_down())?
+    }
+
+    /// Like [`Self::process_item`], on a blocking thread. That thread takes the next batch itself, so
+    /// it does not wait for a busy I/O thread.
+    pub async fn process_item_blocking(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        input: Input,
+        process: impl Fn(Vec<Input>) -> Vec<Output> + Send + 'static,
+    ) -> Result<Output, ApiError> {
+        let (receiver, needs_worker) = self.push_item(ticket, input);
+        if needs_worker {
+            let batcher = self.clone();
+            tokio::task::spawn_blocking(move || {
+                while let Some((inputs, senders)) = batcher.take_batch() {
+                    send_outputs(senders, Ok(process(inputs)));
+                }
+            });
+        }
+        receiver.await.map_err(|_| ApiError::shutting_down())?
+    }
+
+    /// Also returns whether the caller must start a worker, which calls [`Self::take_batch`] until it is `None`.
+    fn push_item(&self, ticket: Ticket, input: Input) -> (OutputReceiver<Output>, bool) {
+        let (sender, receiver) = oneshot::channel();
+        let mut queue = self.queue.lock();
+        let ([client, connection], weight) = (ticket.flow_keys, ticket.weight);
+        let flow = queue
+            .items
+            .open_flow(client, weight)
+            .open_flow(connection, weight);
+        flow.push_back(Item {
+            ticket,
+            input,
+            sender,
+        });
+        queue.queued_weight += weight;
+        let needs_worker = self.can_start_batch(queue.queued_weight, queue.running_count);
+        queue.running_count += usize::from(needs_worker);
+        (receiver, needs_worker)
     }
 
     fn can_start_batch(&self, queued_weight: usize, running_count: usize) -> bool {
@@ -152,5 +179,31 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         }
         queue.running_count -= usize::from(inputs.is_empty());
         (!inputs.is_empty()).then_some((inputs, senders))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocking_batches_follow_each_other_while_the_io_thread_is_busy() {
+        let (batcher, (sender, receiver)) = (Batcher::new(1, 1), std::sync::mpsc::channel());
+        let mut items = [0, 1, 2].map(|input| {
+            let sender = sender.clone();
+            let process = move |inputs: Vec<u8>| {
+                sender.send(inputs[0]).unwrap();
+                inputs
+            };
+            Box::pin(batcher.process_item_blocking(1.into(), input, process))
+        });
+        // One poll queues an item. No task runs after that.
+        (items.iter_mut()).for_each(|item| drop(item.now_or_never()));
+        let inputs = [(); 3].map(|()| receiver.recv_timeout(Duration::from_secs(60)));
+        assert_eq!(inputs, [0, 1, 2].map(Ok));
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use delmora_mempool::{Overload, Run, Selection};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainState, TransferRef, Verifier, find_invalid};
-use futures_util::{FutureExt, TryFutureExt};
+use futures_util::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -166,13 +166,12 @@ impl Admitter {
                 deadline: Some(deadline),
             };
             let admitter = self.clone();
-            let process = move |requests: Vec<QueuedCandidates>| {
-                let admitter = admitter.clone();
-                let job = move || admitter.admit_together(&requests);
-                tokio::task::spawn_blocking(job).map_err(|_| ApiError::shutting_down())
-            };
-            let admitting =
-                (self.shared_jobs).process_item(ticket, queue_candidates(deadline), process);
+            let process = move |requests: Vec<_>| admitter.admit_together(&requests);
+            let admitting = (self.shared_jobs).process_item_blocking(
+                ticket,
+                queue_candidates(deadline),
+                process,
+            );
             if let Some(admissions) = admitting.await? {
                 return Ok(admissions);
             }
