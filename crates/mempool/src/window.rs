@@ -1,7 +1,7 @@
 //! Flow control: the wire bytes that each member may have undecided.
 //!
-//! A window is the member's bytes that blocks decided in the last *period*, plus spare bytes. A backlog
-//! cuts the spare bytes to a floor, so the queue settles at one period of waiting. The floor is equal
+//! A window is the member's bytes that blocks decided in the last *period*, plus spare bytes. A lasting
+//! backlog cuts the spare bytes to a floor, so the queue settles at one period of waiting. The floor is equal
 //! for all members, which moves the rates of backlogged members toward equal ones.
 
 use std::collections::VecDeque;
@@ -17,6 +17,8 @@ const DOUBLING_SLOTS: u64 = 3;
 const QUEUE_SLOTS: u64 = 3;
 const MIN_PERIOD_SLOTS: u64 = 4;
 const MAX_PERIOD_SLOTS: u64 = 16;
+/// For this long after a cut, a backlog cuts the spare bytes again at once.
+const CUT_MEMORY_SLOTS: u64 = 32;
 /// The most that one block advances the progress clock.
 const MAX_CLOCK_STEP_SLOTS: u64 = 2;
 /// The inverse weight of one block in the mean latency.
@@ -49,60 +51,59 @@ pub(crate) struct BlockTiming {
     pub monotonic_ms: u64,
 }
 
-/// A member's traffic from one block to the next.
-#[derive(Default)]
-struct Sample {
-    progress_ms: u64,
-    admitted_bytes: usize,
-    decided_bytes: usize,
+/// Pending transfers of one member that a block has decided.
+pub(crate) struct DecidedRange {
+    pub member: MemberId,
+    pub byte_count: usize,
+    /// The monotonic time of their admission.
+    pub admitted_ms: u64,
 }
 
 #[derive(Default)]
 struct Account {
     undecided_bytes: usize,
-    /// Oldest first, over the longest period.
-    samples: VecDeque<Sample>,
-    /// The progress time of the last block that left a backlog.
-    backlog_ms: Option<u64>,
+    /// The bytes that blocks decided over the longest period, by progress time, oldest first.
+    decided_bytes: VecDeque<(u64, usize)>,
     decided_slot: Slot,
+    /// The progress time since which every block that decided some of its bytes has left a backlog.
+    backlog_start_ms: Option<u64>,
+    /// The progress time at which the spare bytes were last cut.
+    cut_ms: Option<u64>,
 }
 
 impl Account {
-    fn open_sample(&mut self, clock: &ProgressClock) -> &mut Sample {
-        let max_age_ms = (MAX_PERIOD_SLOTS + 1) * clock.slot_interval_ms;
-        let is_old = |sample: &mut Sample| sample.progress_ms + max_age_ms <= clock.now_ms;
-        while self.samples.pop_front_if(is_old).is_some() {}
-        if (self.samples.back()).is_none_or(|sample| sample.progress_ms != clock.now_ms) {
-            self.samples.push_back(Sample {
-                progress_ms: clock.now_ms,
-                ..Sample::default()
-            });
+    /// `min_wait_ms` is the wait of the youngest of the `byte_count` decided bytes. Older transfers
+    /// that are stuck in a lost batch therefore make no backlog.
+    fn record_block(&mut self, clock: &ProgressClock, byte_count: usize, min_wait_ms: u64) {
+        let (now_ms, interval_ms) = (clock.now_ms, clock.slot_interval_ms);
+        self.undecided_bytes -= byte_count;
+        let is_old =
+            |(time_ms, _): &mut (u64, _)| *time_ms + MAX_PERIOD_SLOTS * interval_ms <= now_ms;
+        while self.decided_bytes.pop_front_if(is_old).is_some() {}
+        match self.decided_bytes.back_mut() {
+            Some((time_ms, sum)) if *time_ms == now_ms => *sum += byte_count,
+            _ => self.decided_bytes.push_back((now_ms, byte_count)),
         }
-        self.samples.back_mut().expect("a sample was pushed")
-    }
-
-    fn iter_samples(&self, now_ms: u64, period_ms: u64) -> impl Iterator<Item = &Sample> {
-        (self.samples.iter().rev()).take_while(move |item| item.progress_ms + period_ms > now_ms)
-    }
-
-    /// Returns whether the oldest bytes have waited for a whole period, counted as in a FIFO queue. A
-    /// single transfer that is stuck therefore makes no backlog.
-    fn has_backlog(&self, clock: &ProgressClock) -> bool {
-        // A sample's admissions are up to one slot later than its time.
-        let samples = self.iter_samples(clock.now_ms, clock.period_ms + clock.slot_interval_ms);
-        let admitted_bytes: usize = samples.map(|sample| sample.admitted_bytes).sum();
-        self.undecided_bytes > admitted_bytes.max(FLOOR_BYTES)
+        if min_wait_ms < clock.period_ms || self.undecided_bytes <= FLOOR_BYTES {
+            self.backlog_start_ms = None;
+            return;
+        }
+        let is_lasting = *self.backlog_start_ms.get_or_insert(now_ms) + clock.period_ms <= now_ms;
+        let is_recent = |cut_ms| now_ms < cut_ms + CUT_MEMORY_SLOTS * interval_ms;
+        if is_lasting || self.cut_ms.is_some_and(is_recent) {
+            self.cut_ms = Some(now_ms);
+        }
     }
 
     fn compute_window_bytes(&self, clock: &ProgressClock) -> usize {
-        let Some(backlog_ms) = self.backlog_ms else {
+        let Some(cut_ms) = self.cut_ms else {
             return usize::MAX;
         };
-        let doubling_count =
-            (clock.now_ms - backlog_ms) / (DOUBLING_SLOTS * clock.slot_interval_ms);
+        let doubling_count = (clock.now_ms - cut_ms) / (DOUBLING_SLOTS * clock.slot_interval_ms);
         let spare_bytes = (FLOOR_BYTES as u64) << doubling_count.min(32);
-        let samples = self.iter_samples(clock.now_ms, clock.period_ms);
-        let decided_bytes: usize = samples.map(|sample| sample.decided_bytes).sum();
+        let recent = (self.decided_bytes.iter().rev())
+            .take_while(|(time_ms, _)| time_ms + clock.period_ms > clock.now_ms);
+        let decided_bytes: usize = recent.map(|(_, byte_count)| byte_count).sum();
         decided_bytes.saturating_add(spare_bytes.try_into().unwrap_or(usize::MAX))
     }
 }
@@ -142,7 +143,7 @@ pub(crate) struct Windows {
 }
 
 impl Windows {
-    /// Returns the window of `member`, which is `usize::MAX` until its first backlog.
+    /// Returns the window of `member`, which is `usize::MAX` until its first lasting backlog.
     pub fn get_state(&self, member: MemberId) -> WindowState {
         let unused = Account::default();
         let account = self.accounts.get(&member).unwrap_or(&unused);
@@ -155,9 +156,7 @@ impl Windows {
 
     /// Counts `byte_count` bytes as undecided, beyond any window.
     pub fn add_bytes(&mut self, member: MemberId, byte_count: usize) {
-        let account = self.accounts.entry(member).or_default();
-        account.undecided_bytes += byte_count;
-        account.open_sample(&self.clock).admitted_bytes += byte_count;
+        self.accounts.entry(member).or_default().undecided_bytes += byte_count;
     }
 
     /// Removes undecided bytes that no block has decided.
@@ -169,20 +168,16 @@ impl Windows {
     ///
     /// Only a block that decides some of a member's bytes can leave a backlog. One that decides none
     /// shows a fault or a censoring leader, and a smaller window would only delay the member further.
-    pub fn record_block(&mut self, block: &BlockTiming, decided_bytes: &[(MemberId, usize)]) {
+    pub fn record_block(&mut self, block: &BlockTiming, mut ranges: Vec<DecidedRange>) {
         self.clock.record_block(block);
-        for &(member, byte_count) in decided_bytes {
-            let account = self.accounts.entry(member).or_default();
-            account.undecided_bytes -= byte_count;
-            account.open_sample(&self.clock).decided_bytes += byte_count;
-        }
-        for (member, _) in decided_bytes {
-            let account = self.accounts.entry(*member).or_default();
-            if std::mem::replace(&mut account.decided_slot, block.slot) != block.slot
-                && account.has_backlog(&self.clock)
-            {
-                account.backlog_ms = Some(self.clock.now_ms);
-            }
+        ranges.sort_unstable_by_key(|range| (range.member, range.admitted_ms));
+        for ranges in ranges.chunk_by(|left, right| left.member == right.member) {
+            let youngest = &ranges[ranges.len() - 1];
+            let byte_count = ranges.iter().map(|range| range.byte_count).sum();
+            let min_wait_ms = block.monotonic_ms.saturating_sub(youngest.admitted_ms);
+            let account = self.accounts.entry(youngest.member).or_default();
+            account.decided_slot = block.slot;
+            account.record_block(&self.clock, byte_count, min_wait_ms);
         }
     }
 }
@@ -205,7 +200,7 @@ mod tests {
         /// The blocks' latency. No bytes are decided sooner.
         latency_slots: u64,
         /// Each admission with its slot.
-        queue: VecDeque<(u64, MemberId, usize)>,
+        queue: VecDeque<(u64, DecidedRange)>,
     }
 
     impl Chain {
@@ -219,22 +214,33 @@ mod tests {
             let byte_count = (byte_count.min(state.get_free_bytes()))
                 .min(MAX_UNDECIDED_BYTES - state.undecided_bytes);
             self.windows.add_bytes(MemberId(member), byte_count);
-            (self.queue).push_back((self.slot, MemberId(member), byte_count));
+            let range = DecidedRange {
+                member: MemberId(member),
+                byte_count,
+                admitted_ms: self.now_ms,
+            };
+            self.queue
+                .extend((byte_count > 0).then_some((self.slot, range)));
             byte_count
         }
 
         /// Returns the bytes of a block of up to `max_bytes`, which follows after `delay_ms`.
         fn finalize_block(&mut self, delay_ms: u64, max_bytes: usize) -> usize {
             (self.slot, self.now_ms) = (self.slot + 1, self.now_ms + delay_ms);
-            let (mut decided_bytes, mut free_bytes) = (Vec::new(), max_bytes);
+            let (mut ranges, mut free_bytes) = (Vec::new(), max_bytes);
             while free_bytes > 0
-                && let Some((slot, member, queued_bytes)) = self.queue.front_mut()
+                && let Some((slot, queued)) = self.queue.front_mut()
                 && *slot + self.latency_slots < self.slot
             {
-                let byte_count = free_bytes.min(*queued_bytes);
-                decided_bytes.extend((byte_count > 0).then_some((*member, byte_count)));
-                (free_bytes, *queued_bytes) = (free_bytes - byte_count, *queued_bytes - byte_count);
-                self.queue.pop_front_if(|(_, _, bytes)| *bytes == 0);
+                let byte_count = free_bytes.min(queued.byte_count);
+                ranges.push(DecidedRange {
+                    byte_count,
+                    ..*queued
+                });
+                (free_bytes, queued.byte_count) =
+                    (free_bytes - byte_count, queued.byte_count - byte_count);
+                self.queue
+                    .pop_front_if(|(_, queued)| queued.byte_count == 0);
             }
             let timing = BlockTiming {
                 slot: Slot(self.slot),
@@ -242,7 +248,7 @@ mod tests {
                 latency_ms: self.latency_slots * INTERVAL_MS,
                 monotonic_ms: self.now_ms,
             };
-            self.windows.record_block(&timing, &decided_bytes);
+            self.windows.record_block(&timing, ranges);
             max_bytes - free_bytes
         }
 
@@ -266,7 +272,7 @@ mod tests {
                 let queued_slots = (chain.get_state(0).undecided_bytes / BLOCK_BYTES) as u64;
                 assert!(slot < latency_slots || byte_count == BLOCK_BYTES, "{slot}");
                 assert!(
-                    slot < 40 || queued_slots <= latency_slots + 4,
+                    slot < 60 || queued_slots <= latency_slots + 4,
                     "{queued_slots} blocks are queued in slot {slot}"
                 );
             }
@@ -276,10 +282,10 @@ mod tests {
     #[test]
     fn backlogged_members_converge_on_equal_rates_and_a_small_one_is_never_refused() {
         let (mut chain, mut admitted_bytes) = (Chain::start(1), [0; 2]);
-        for slot in 0..2000 {
+        for slot in 0..4000 {
             for (member, factor) in [(0, 10), (1, 1)] {
                 let byte_count = chain.offer_bytes(member, factor * BLOCK_BYTES);
-                admitted_bytes[member as usize] += if slot < 1500 { 0 } else { byte_count };
+                admitted_bytes[member as usize] += if slot < 3500 { 0 } else { byte_count };
             }
             assert_eq!(chain.offer_bytes(2, 400), 400);
             chain.finalize_block(INTERVAL_MS, BLOCK_BYTES);
@@ -312,10 +318,23 @@ mod tests {
     }
 
     #[test]
+    fn a_lost_batch_does_not_limit_the_transfers_after_it() {
+        let mut chain = Chain::start(1);
+        chain.offer_bytes(0, BLOCK_BYTES);
+        chain.queue.clear();
+        for _ in 0..40 {
+            assert_eq!(chain.offer_bytes(0, 20_000), 20_000);
+            chain.finalize_block(INTERVAL_MS, BLOCK_BYTES);
+        }
+    }
+
+    #[test]
     fn a_backlog_limits_only_its_member_and_the_window_reopens_after_it() {
         let mut chain = Chain::start(0);
-        chain.offer_bytes(0, 6 * BLOCK_BYTES);
-        for _ in 0..5 {
+        chain.offer_bytes(0, 9 * BLOCK_BYTES);
+        // The fourth block leaves a backlog, which has lasted for a period at the eighth.
+        for _ in 0..8 {
+            assert_eq!(chain.get_state(0).window_bytes, usize::MAX);
             chain.finalize_block(INTERVAL_MS, BLOCK_BYTES);
         }
         let expected = WindowState {

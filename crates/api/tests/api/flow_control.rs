@@ -67,7 +67,7 @@ async fn a_backlog_shrinks_only_its_members_window_and_new_runs_are_refused_befo
         .await
         .window_bytes;
     assert!(open_bytes > Some(5_000_000), "{open_bytes:?}");
-    for finalized in transfers[..30].chunks(10) {
+    for finalized in transfers[..50].chunks(10) {
         tokio::time::sleep(Duration::from_millis(500)).await;
         fixture.finalize_block(finalized);
     }
@@ -75,8 +75,8 @@ async fn a_backlog_shrinks_only_its_members_window_and_new_runs_are_refused_befo
         // The last second has two blocks.
         window_bytes: Some(20 * 200 + 8192),
         progress: Some(Progress {
-            finalized_slot: Slot(4),
-            decided_slot: Slot(4),
+            finalized_slot: Slot(6),
+            decided_slot: Slot(6),
         }),
         impairment: None,
     };
@@ -115,7 +115,7 @@ async fn a_backlog_shrinks_only_its_members_window_and_new_runs_are_refused_befo
     assert!(parse_flow_state(&response).window_bytes > Some(5_000_000));
     assert_eq!(get_statuses(&decode_results(response).await), [Pending]);
 
-    fixture.finalize_block(&transfers[30..1000]);
+    fixture.finalize_block(&transfers[50..1000]);
     let results = fixture.submit_now(&transfers[1000..]).await;
     assert_eq!(get_statuses(&results), [Pending; 100]);
 }

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use delmora_types::{ChainState, Configuration, FinalizedBlock, IndexEntry, MemberId};
+use delmora_types::{ChainState, Configuration, FinalizedBlock, IndexEntry};
 use parking_lot::MutexGuard;
 
 use super::rules::{is_answered_by_entry, is_decided_by_outcome, is_outdated};
@@ -12,7 +12,7 @@ use super::run::{PendingRun, Resolution, Verdict};
 use super::shard::Shard;
 use super::table::{PendingTable, SHARD_COUNT, count_window_bytes, get_shard_index};
 use crate::Run;
-use crate::window::BlockTiming;
+use crate::window::{BlockTiming, DecidedRange};
 
 impl<W> PendingTable<W> {
     /// Resolves the transfers of `pending` that need no block. `lookups` has the index entry of each
@@ -53,8 +53,8 @@ impl<W> PendingTable<W> {
 
     /// Removes from their windows the transfers of `resolutions`, which no block has decided.
     fn release_windows(&self, resolutions: &[Resolution<W>]) {
-        for (member, byte_count) in resolutions.iter().map(measure_resolution) {
-            self.windows.lock().remove_bytes(member, byte_count);
+        for range in resolutions.iter().map(measure_resolution) {
+            (self.windows.lock()).remove_bytes(range.member, range.byte_count);
         }
     }
 
@@ -98,8 +98,9 @@ impl<W> PendingTable<W> {
             latency_ms: clock_ms.saturating_sub(finalized.block.get_header().timestamp_ms),
             monotonic_ms,
         };
-        let decided_bytes = Vec::from_iter(resolutions.iter().map(measure_resolution));
-        self.windows.lock().record_block(&timing, &decided_bytes);
+        let ranges = Vec::from_iter(resolutions.iter().map(measure_resolution));
+        let decided_count = ranges.len();
+        self.windows.lock().record_block(&timing, ranges);
         // After a state sync, the change may be as old as the previous block.
         let change_ms = (self.next_start_ms).swap(tip.get_next_start_ms(), Ordering::Relaxed);
         for (mut shard, old_count) in shards.into_iter().zip(old_counts) {
@@ -107,13 +108,17 @@ impl<W> PendingTable<W> {
             change_configuration(&mut shard, configuration, change_ms, &mut resolutions);
             shard.release_spare_memory(old_count);
         }
-        self.release_windows(&resolutions[decided_bytes.len()..]);
+        self.release_windows(&resolutions[decided_count..]);
         resolutions
     }
 }
 
-fn measure_resolution<W>(Resolution { run, indexes, .. }: &Resolution<W>) -> (MemberId, usize) {
-    (run.run.get_member(), count_window_bytes(&run.run, indexes))
+fn measure_resolution<W>(Resolution { run, indexes, .. }: &Resolution<W>) -> DecidedRange {
+    DecidedRange {
+        member: run.run.get_member(),
+        byte_count: count_window_bytes(&run.run, indexes),
+        admitted_ms: run.admitted_ms,
+    }
 }
 
 /// A use of a key decides all its bodies. In version 3, one that outlives the key's index entry stays
