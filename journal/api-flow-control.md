@@ -62,6 +62,10 @@ and the block's table of keys and its trees are built once for all resends and p
 
 Only a block that decides some of a member's bytes can leave a backlog, so that neither a halt nor a censoring leader shrinks a window. Expired transfers bypass it, because their proofs are due under overload too.
 
+**The first test for a backlog was wrong.** It counted bytes as in a FIFO queue, so a censored batch looked like a queue. In the simulator, with 16 validators, flooders and `leader-only-origin` (seed 7), the settled p99 and the maximum were
+3,327 and 12,356 ms with that window and 1,732 and 8,216 without one. Now the youngest decided transfer must have waited for a period, and that for a whole period. On a later tree, that case and another gave the same figures
+with and without the window, and a third 1,429 and 8,038 against 1,505 and 7,697. The cost: in a FIFO model, two backlogged members settle at 60:40, where they came within 56:44 before.
+
 **Wrong guess:** that the window alone would keep small banks fast at CPU saturation. Four validators shared one core, and 40 banks offered 7,500, 15,000, 30,000 and then 75,000 or 40,000 single transfers a second (one run each):
 
 | | Goodput, thousands a second | Smallest banks' p99, s | Blocks' latency at the end, s |
@@ -71,12 +75,32 @@ Only a block that decides some of a member's bytes can leave a backlog, so that 
 | A fixed period of 1 s | 6.8, 11.6, 12.2, 11.1 | 0.8, 1.2, 2.1, 4.2 | 0.6 to 0.9 |
 
 The generator was 2 s late in the last step of the first two rows. A faster API let leaders propose more than their voters had verified, the latency rose, and the period with it.
-An origin cannot tell that from slow disks, so the bound on a block's work belongs to the core.
+An origin cannot tell that from slow disks, so the bound on a block's work belongs to the core ([mempool.md](mempool.md)). With that bound, and 40,000 in the last step:
+
+| | Goodput, thousands a second | Smallest banks' p99, s | Resubmitted |
+|---|---|---|---|
+| With the window | 7.1, 10.5, 12.6, 14.0 | 0.7, 2.1, 3.5, 2.5 | 20,719 |
+| With only the memory quota | 7.1, 11.0, 13.4, 12.9 | 0.6, 1.9, 3.1, 2.7 | 43,323 |
+| The simulator's `saturation` at 16 validators, with the window | 93.0% of the peak | 3.4 | 140,167 |
+| The same, with only the quota | 94.5% | 3.4 | 316,809 |
+
+So the window halves the resubmissions, and does not shorten small banks' waits. **Their target of 1.5 s is missed:** blocks still take 0.8 to 1 s instead of 0.17, since every step of a slot waits for the saturated core.
+
+## Admitted work first
+
+With 1,500 banks at 60,000 a second on an origin with one core, the I/O thread is the limit. Tokio gives wake-ups from other threads one turn in 31 while sockets are ready, and those are exactly the finished admissions and the receipts.
+The admission thread also needed such a turn between two jobs. It now takes its next job itself, and such wake-ups get every second turn (two alternating pairs, both changes together):
+
+| | Finalized a second | p50, s | `overloaded` answers |
+|---|---|---|---|
+| Before | 23,301; 20,287 | 7.7; 10.4 | 322,341; 407,306 |
+| After | 51,126; 57,006 | 1.4; 1.2 | 0; 0 |
 
 ## Threads
 
 From four cores on, tokio's multi-threaded runtime serves the clients, each of which stays one task. With two banks at 150 transfers a second, as one of 100 validators on one machine has, the API took
 13 and 11 ms a second with eight threads and 11 and 10 with one, and 1 to 1.7 MB more memory.
+With 1,500 banks at 100,000 a second on one origin, at a load average of 130, one thread finalized 8,621 and 82,492 a second, and three 94,512 and 100,903.
 
 ## Many banks
 

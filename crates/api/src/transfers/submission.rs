@@ -32,7 +32,7 @@ pub(crate) struct SubmissionResults {
     pub results: Vec<TransferResult>,
     /// The Unix time of the admission.
     pub admitted_at_ms: u64,
-    /// Whether transfers were refused behind a queue that outlasts a `Retry-After`.
+    /// Whether transfers were refused because of a queue, so that an immediate retry would be too.
     pub is_backlogged: bool,
 }
 
@@ -61,8 +61,9 @@ impl Submission<'_> {
             .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex, self.received_at)
             .await?;
         let admitted_at_ms = admissions.time_ms;
-        let is_backlogged = admissions.has_refusal(Overload::Window)
-            || admissions.has_refusal(Overload::Verification);
+        let is_backlogged = [Overload::Window, Overload::Bytes, Overload::Verification]
+            .into_iter()
+            .any(|cause| admissions.has_refusal(cause));
         let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
         if !unproved.is_empty() {
             let transfers = iter_transfers(candidates)

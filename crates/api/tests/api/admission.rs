@@ -51,7 +51,10 @@ async fn a_retry_attaches_without_a_second_verification_or_submission() {
 async fn a_full_quota_refuses_before_verification_and_spares_other_members() {
     let fixture = Fixture::start_with_limits(limit_member_to(2)).await;
     let transfers = fixture.sign_transfers(0, 0..1000);
-    let results = fixture.submit_now(&transfers[..3]).await;
+    let body = encode_submission(&transfers[..3]);
+    let response = (fixture.post_binary("/v1/transfers?timeout_ms=0", body)).await;
+    assert_eq!(response.headers()["retry-after"], "1");
+    let results = decode_results(response).await;
     assert_eq!(get_statuses(&results), [Pending, Pending, Overloaded]);
     let verified_count = fixture.get_verified_count();
     fixture.expect_full_window(&transfers[2..]).await;
