@@ -26,7 +26,7 @@ const IDENTITY_BYTES: usize = 4 + 8 + 8 + 1 + 17;
 /// A member's caps and totals: about 30 cycles in all currencies together, at usual amounts. The
 /// bound of [`crate::settlement`] is 30 times higher, and would enlarge every link's buffer as much.
 const ACCOUNT_BYTES: usize = 512;
-/// The links and leaders of 64 slots with 65 views each, and the failed leaders.
+/// The links and leaders of 64 slots with 65 views each, the failed leaders and the preferred regions.
 const MAX_SCHEDULE_BYTES: usize = 32 << 10;
 /// A validator as a participant, with its review count, its last move, the fixed fields of its
 /// dealing, and its encrypted shares in two coin keys.
