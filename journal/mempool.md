@@ -30,7 +30,8 @@ The table and the backlog landed together with the API's change, so they have no
 | Only members whose transfers the pool has from two origins, or after a duplicate in a block (chosen) | No entry in a healthy network. `repeat-flooder` at 31 validators gave the same figures as a full index in four of five seeds |
 
 It misses the first repeats of one origin, such as those that it seals again after a restart. Failovers of large banks still index their last seconds; at 400,000 to 600,000 transfers a second
-that was half of the consensus thread. A body with one copy now takes its outcome from its batch, which saves one of three passes. That gain is not measured.
+that was half of the consensus thread. A body with one copy now takes its outcome from its batch, which saves one of three passes, but the share stayed at a half:
+one fetched batch or synced block indexed a large member in all 14 blocks, for over 100 ms, just when its validator was late. Beyond 128 batches these now index nothing, and a second origin skips the older decided ones. That gain is not measured.
 
 ## The credit under CPU saturation (KB15)
 
@@ -56,6 +57,20 @@ From the second variant with 0.85 X on, members share the whole credit before th
 - **Flooders** do not lower `X` by keeping the workers busy, unlike the rule that release 0.4.0 removed. `transfer-flooder,false-demand` with eight times the CPU costs has a settled p99 of 3.7 s against 4.5 s, and a maximum of 10.6 against 9.3 s.
 - **The cost:** at `healthy --cpu-cost-factor 20 --validators 13`, just past saturation, the small banks' p99 falls from 4.4 to 2.1 s, and that of all transfers rises from 4.1 to 6.1 s.
 
+On real processes with a quarter of a core each and single signatures, for a surge of 13 s, with the limit and without it. Other work disturbed the machine.
+
+| Network | | Goodput, a second | Small banks' p99, s | Mean from slot start to finalization, s |
+|---|---|---|---|---|
+| 7 validators, 16,000 offered | Without | 4,307, 4,526 | 7.5, 9.0 | 3.9, 3.1 |
+| | With | 4,198, 3,840 | 6.0, 6.3 | 0.9, 1.0 |
+| | Only from a load of 70% on | 5,680, 1,811 | 5.4, infinite | 1.2, 4.6 |
+| 4 validators, 18,000 offered | Without | 7,571, 8,331, 8,650 | 3.0, 2.2, 2.2 | 0.7, 0.6, 0.6 |
+| | With | 8,121, 7,229, 7,668 | 3.1, 3.6, 3.2 | 0.7, 0.7, 0.7 |
+| | Only from a load of 70% on | 7,216, 8,783, 9,193 | 2.9, 3.1, 2.6 | 0.7, 0.6, 0.7 |
+
+**So it is a trade-off.** It keeps the chain on time where verification is the limit, for 6 to 9% of the goodput. With four validators admission is the limit, and small banks wait longer with it.
+It never applies where the workers cannot all be busy, as with 100 processes that each count 32 cores.
+
 **The target of 1.5 s is missed.** At ten times the load a small bank waits 1.2 s for admission, which the simulator runs only when no job does, 0.3 s for a seal, 0.4 s for a proposal and 0.7 s for the block (medians).
 With admission at 4 us a transfer instead of the simulator's 20, the p99 is 2.4 s. The small banks then offer 67 to 155 transfers a second each, against a max-min share of about 130,
 and origins get equal shares although they have different numbers of banks. Weighting origins by their members would give front-runners more, and was not built.
@@ -71,8 +86,10 @@ and origins get equal shares although they have different numbers of banks. Weig
 | An origin seals 1.1 times its share of a block for each target | 28.2, 25.7, 28.7 | 29.8, 27.3, 28.4 | 32.1, 32.0, 31.3 |
 | Both | 27.2, 27.5, 25.8 | 27.8, 27.1, 29.8 | 34.5, 32.3, 31.0 |
 
-Neither is kept. With both, blocks are nearly full while a backlog waits, and with fsyncs of 1.4 s the goodput rises only from 34 to 37% of the capacity. So the credit is not the limit, but the rate of slots:
-eight are active (D1), each needs three fsyncs in a row, and at 500 ms 95 of 232 slots missed view 0.
+Neither is kept: the gain is within the noise. With both, blocks are nearly full while a backlog waits, but 95 of 232 slots miss view 0 at 500 ms, and at 1.4 s the goodput rises only from 34 to 37% of the capacity.
+
+Proposals have since left before their fsync (V7). At 1.4 s the goodput of seeds 1 and 2 is then 37 and 31%, and with 16 active slots instead of eight 34 and 38%. So no one of these limits is the cause.
+A credit of twelve blocks exceeds the pool's memory bound, and the simulator stops it. KB14 stays open. Its known miss stays too, although seed 1 now meets the limit, since seed 2 does not.
 
 ## Spare room while a backlog waits
 
@@ -101,6 +118,10 @@ The settled p99 of `repeat-flooder,silent-relay,abstainer,premature-timeouts` at
 
 A wrong guess was that its tail is batches that silent relays drop. Sending every batch of an origin that has resent to the proposer too gave 1,324 to 1,906, sending an omitted batch
 to all peers 1,364 to 2,398, and doing that one block earlier 1,444 to 3,637. None is kept.
+
+Under `transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts` at 16 validators, honest origins deferred for 5 to 7 s to flooders, which always have a backlog.
+An origin without a backlog of its own now waits for no co-holder unless the chain is behind. The slowest transfers of seeds 1, 2, 3 and 7 took 7.1, 9.3, 7.7 and 7.7 s in release 0.4.0,
+5.7, 11.4, 8.3 and 6.2 s without that rule, and 4.3, 8.5, 7.5 and 7.3 s with it. A `retry-storm` of 60 s is unchanged.
 
 At 100 validators `retry-storm` now clears in 7.7 s with 1.0% of repeats, against 7.9 s and 2.2%. `fallback-storm` clears in 4.3 s, which misses 4 s. The first nine blocks take 1.5 s and are a third full, since they are proposed before the origins' credit has crossed the links of 300 Mbit/s.
 With exactly a quorum (13 validators, a halt of 20 s) the backlog clears in 3.8 s, and 30 of the 36 blocks after the first nine are over 90% full.
