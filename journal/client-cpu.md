@@ -25,4 +25,4 @@ It needed 2.1 GiB for 2 million rows: the text, a second copy for CRLF, every ro
 The bodies alone are 272 MB, beside a file of 263 MB, so no layout in memory meets 500 MB. Rows and results now go to unnamed temporary files beyond 8 MiB, or stay in memory if those cannot be written.
 The text is still read whole, because the checks of its encoding and its decimal separator need that.
 
-The first version needed 666 MB: the vector that read the file doubled, and jemalloc kept the freed pages for 10 s. The text is now in an anonymous mapping.
+The first version needed 666 MB: the vector that read the file doubled, and jemalloc kept the freed pages for 10 s. The text is now in an anonymous mapping: **474 MB** for 2 million rows of 131 bytes with `--output` and `--receipts`, in one run of 53 s that the chain limits. A file without ids was not measured.

@@ -44,5 +44,6 @@ Following misses half of Rust's rate in some runs, because each transfer gets it
 | Paths built by the Python thread | 0.32, 0.45, 0.43 |
 | Eight blocks verified ahead; CPU time still equalled wall time | 0.50, 0.41, 0.53 |
 | Paths built by one task for each block | 0.29, 0.56, 0.52, and under more load 0.47, 0.37, 0.59 |
+| Paths built on demand (chosen), 150,000 transfers | 0.59, 0.76, 0.74 by CPU time; 0.78 or more by wall time |
 
-Lazy paths would remove that cost, but one retained transfer would then hold its whole batch in memory.
+One retained transfer now holds its batch, of at most 64 KiB, in memory. `copy.copy` detaches it.

@@ -41,6 +41,20 @@ Everything else takes the old path, 1.5 s later while a prover runs: permanent i
 
 **Limits.** A bank whose clock is over 2 s ahead, that cancels its newest ids, or that is at its cap, gets the old path. So does everyone for an eighth of a window after the switch, and for ever a member that imports an id dated far ahead.
 
+## Result
+
+`delmora bench peak-deadlines --validators 4 --rate 5000 --banks 50 --max-block-bytes 1000000 --duration 50 --warmup 3 --seed 1`, on four contended cores. About 144,000 transfers expire, and the banks resend to all of their validators.
+The builds also differ in twelve minutes of other changes. The full peak was not run.
+
+| Alternately | Before | After |
+|---|---|---|
+| The latest proved result after its deadline, ms | 4,976, 9,499, 4,234 | 675, 834, 757 |
+| Validators' cores | 0.82, 0.94, 0.73 | 0.66, 0.61 (two runs recorded) |
+
+The first version took 2,756 to 6,428 ms. Each check read 64 summaries from disk in 10 ms, and the attester's pause made that 50, so its queue grew. The ledger now caches those slots.
+
+**Not solved.** A bank with fewer than 256 transfers at risk still needs one of the 250 assertions a second. That matters after a halt that outlasts the deadlines of thousands of small banks. Batching claims across a validator's clients is the remedy, and was not tried.
+
 ## Tests
 
-`no_false_claim_is_attested_and_many_true_ones_are` compares random claims with a list of all uses, on chains with early payments, cancellations, unordered timestamps and a switch. `expiries.rs` runs the client against mock validators that accept no submission.
+`no_false_claim_is_attested_and_many_true_ones_are` compares random claims with a list of all uses, on chains with early payments, cancellations, unordered timestamps and a switch. It fails without any one of the rules for markers, imports, the 2 s, the switch, the migration and the reading back. `expiries.rs` runs the client against mock validators that accept no submission.

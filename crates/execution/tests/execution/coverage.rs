@@ -35,7 +35,12 @@ fn check_random_chain(seed: u64, has_switch: bool) -> (usize, usize) {
         } else {
             lead_ms
         };
-        let id_ms = time_ms + random.random_range(0..=lead_ms) - 1000;
+        let delay_ms = random.random_range(0..700);
+        let id_ms = match seed % 3 {
+            // At the limit, a claim is false if it ignores that timestamps can decrease.
+            1 => time_ms + delay_ms + CoverageClaim::MAX_LEAD_MS,
+            _ => time_ms + random.random_range(0..=lead_ms) - 1000,
+        };
         let key = build_key(MEMBER.0, make_dated_id(id_ms, [step]));
         let is_version_4 = chain.ledger.state.get_identity().is_some();
         bodies.push(match is_version_4 && random.random_bool(0.05) {
@@ -58,7 +63,7 @@ fn check_random_chain(seed: u64, has_switch: bool) -> (usize, usize) {
                 deduplication_window_ms: None,
             }));
         }
-        let finalized = chain.append_batches(batches, random.random_range(0..700));
+        let finalized = chain.append_batches(batches, delay_ms);
         let (slot, outcome) = (finalized.link.slot, finalized.outcomes[0]);
         if outcome.uses_id() {
             let is_listed = outcome == Outcome::Applied;
