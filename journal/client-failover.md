@@ -263,6 +263,13 @@ A validator that delays a bank's batches cuts its window exactly as a saturated 
 
 Under attack the window collapses to under 100 kB, and so little is cheap to move. So a large bank still moves while its validator shows progress, but only if a canary shows spare capacity, and without its open transfers.
 
+### One bank at 210,000 a second
+
+`peak-burst --validators 4 --rate 300000 --banks 2 --duration 8`, on a machine at a load average of 130. Five of nine runs had a p99 of 705 to 858 ms, and one 1,995. Three, with less CPU time, finalized only 161,000 to 242,000 a second.
+
+- In one of those three that was traced, a fast canary cut the stall timeout to 770 ms, and a gap between receipts then resent the whole backlog; the three resubmitted 80,000 to 580,000 transfers, refused ones included. A canary no longer lowers a backlogged bank's timeout. **That gain is not measured:** the later runs did not saturate.
+- In the run of 1,995 ms, 47,000 transfers were copied at once as skipped, and were already final. The retry budget had bounded that. Copies are now limited to 256 kB a slot.
+
 ### Traced onsets
 
 Sixteen real validators and 48 banks on four contended cores, 3,000 transfers a second, with the failure detector. `RUST_LOG=delmora_client=trace` logs each request.

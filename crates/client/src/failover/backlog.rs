@@ -18,6 +18,9 @@ use super::window::Window;
 
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
 
+/// A late response looks like a skipped request. One copy that succeeds moves all others anyway.
+const MAX_COPIED_BYTES_PER_SLOT: f64 = 256_000.0;
+
 struct Entry {
     byte_size: usize,
     submitted_at: Time,
@@ -95,6 +98,8 @@ pub(super) struct Backlog {
     submissions: BTreeMap<RequestId, Submission>,
     /// It counts the submissions whose role is `Active`.
     pub window: Window,
+    /// No skipped request is copied before this time.
+    next_copy_at: Time,
 }
 
 impl Backlog {
@@ -109,6 +114,7 @@ impl Backlog {
             retries: VecDeque::new(),
             submissions: BTreeMap::new(),
             window: Window::default(),
+            next_copy_at: Time::ZERO,
         }
     }
 
@@ -541,9 +547,13 @@ impl Backlog {
             return false;
         };
         let standbys = rank_standbys(holders);
-        if standbys.is_empty() {
+        if standbys.is_empty() || !outbox.poll_timer(self.next_copy_at) {
             return false;
         }
+        // The limit admits a burst of one slot's bytes.
+        let start = (self.next_copy_at).max(now.saturating_sub(self.timing.slot_interval));
+        let share = submission.byte_count as f64 / MAX_COPIED_BYTES_PER_SLOT;
+        self.next_copy_at = start + self.timing.slot_interval.mul_f64(share);
         submission.role = Role::Active { is_copied: true };
         submission.waiting_since = now;
         let mut transfers = submission.transfers.clone();

@@ -88,6 +88,29 @@ fn a_bank_neither_moves_nor_resends_while_its_saturated_validator_shows_progress
 }
 
 #[test]
+fn few_skipped_requests_are_copied_until_a_copy_has_succeeded() {
+    let mut network = Network::start("aab", 7);
+    for _ in 0..10_000 {
+        network.submit_transfer();
+    }
+    network.run_for(240);
+    network.drop_open_submissions();
+    let mut copied_count = 0;
+    while network.failover.get_active_endpoint() == HOME {
+        copied_count = network.count_moves().1;
+        network.run_for(1);
+    }
+    // A burst and the three slots until the first receipt have 1,280 each, and one request exceeds that.
+    assert!(
+        (1..=4 * 1280 + 1000).contains(&copied_count),
+        "{copied_count}"
+    );
+    network.drain_transfers();
+    let max_ms = network.get_max_latency_ms();
+    assert!(network.abandoned.is_empty() && max_ms <= 2500, "{max_ms}");
+}
+
+#[test]
 fn a_validator_that_falsely_claims_progress_is_left() {
     for interval_ms in INTERVALS_MS {
         let mut network = Network::start("aab", interval_ms);

@@ -68,8 +68,11 @@ impl Selector {
             latency,
         };
         if self.is_canary_faster(now, &canary, self.get_current_latency(longest_wait)) {
-            // A slow validator must not set its own stall timeout.
-            self.latency = self.latency.min(latency);
+            // A slow validator must not set its own stall timeout. A backlog's receipts come in bursts,
+            // though, and a false stall would resend all of it.
+            if !self.is_backlogged {
+                self.latency = self.latency.min(latency);
+            }
             self.route.fast_canary.get_or_insert(canary);
         }
         endpoint == HOME
