@@ -190,6 +190,6 @@ fn check_limits(
     Ok(())
 }
 
-fn convert_error(error: Error) -> ApiError {
+pub(crate) fn convert_error(error: Error) -> ApiError {
     ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, error.to_string()).with_field("record")
 }

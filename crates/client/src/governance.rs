@@ -144,6 +144,9 @@ impl Client {
 
     /// Waits until the proved configuration has the effect of a submitted `change`, and returns the
     /// configurations that brought it. `report_progress` receives an unverified status of each poll.
+    ///
+    /// A [state operation](Operation::is_state_operation) has no proof. Most validators that answer
+    /// must state its effect, which needs the role operator.
     pub async fn wait_for_change(
         &self,
         change: &Change,
@@ -155,6 +158,9 @@ impl Client {
                     .is_none_or(|generation| generation.change_number != change.number)
         };
         let (current_slot, current_hash) = self.fetch_current_hash().await?;
+        if change.operations.iter().any(Operation::is_state_operation) {
+            self.wait_for_state_effect(change, current_slot).await?;
+        }
         // A validator that the change has retired serves only proofs, so the last statuses are kept.
         let (mut statuses, mut refused_count) = (Vec::new(), 0);
         loop {
@@ -185,6 +191,49 @@ impl Client {
                         }
                     }
                     _ => refused_count = 0,
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until most validators that have finalized `min_slot` state that the number of `change` is
+    /// used, and that they have the effect of its state operations. Fails if at least half deny that effect.
+    async fn wait_for_state_effect(&self, change: &Change, min_slot: Slot) -> Result<(), Error> {
+        let (timeout, mut refused_count) = (self.pool.scale_timeout(REQUEST_TIMEOUT), 0);
+        loop {
+            let statuses = fetch_statuses(&self.pool, min_slot).await?;
+            let requests = (statuses.iter())
+                .filter(|(_, status)| status.next_change_number > change.number)
+                .map(|&(endpoint, _)| async move {
+                    let post = self.post_value(endpoint, "/v1/configuration/effect", change);
+                    (endpoint, apply_timeout(timeout, post).await)
+                });
+            let (mut confirmed_count, mut refusals) = (0, Vec::new());
+            for (endpoint, answer) in join_all(Vec::from_iter(requests)).await {
+                match answer {
+                    Ok(Ok(())) => confirmed_count += 1,
+                    Ok(Err(refusal)) => refusals.push(Error::RecordRefused(format!(
+                        "the change is not in force: another change took its number, or a later one replaced it ({refusal})"
+                    ))),
+                    Err(error) if error.classify_failure() == Failure::Unauthorized => {
+                        let last_failure = self.pool.describe_failure(endpoint, error);
+                        refusals.push(Error::Unauthorized { last_failure });
+                    }
+                    Err(error) => self.pool.record_failure(endpoint, &error),
+                }
+            }
+            if 2 * confirmed_count > statuses.len() {
+                return Ok(());
+            }
+            let is_refused = 2 * refusals.len() >= statuses.len();
+            match refusals.pop().filter(|_| is_refused) {
+                None => refused_count = 0,
+                Some(refusal) => {
+                    refused_count += 1;
+                    if refused_count >= self.count_required_polls(statuses.len()) {
+                        return Err(refusal);
+                    }
                 }
             }
             sleep(POLL_INTERVAL).await;

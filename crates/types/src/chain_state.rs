@@ -314,6 +314,31 @@ impl ChainState {
         self.check_agent(&change.operations)
     }
 
+    /// Fails if executing the [state operations](Operation::is_state_operation) of `change` would alter this state.
+    pub fn check_effect(&self, change: &Change) -> Result<()> {
+        let terms = (self.get_settlement().map(SettlementState::get_terms)).unwrap_or_default();
+        let (mut next_terms, mut leaders) = (terms, self.leaders.clone());
+        let mut identity = self.identity.clone();
+        for operation in &change.operations {
+            next_terms.execute_operation(operation);
+            leaders.execute_operation(operation);
+            (identity.iter_mut()).for_each(|identity| identity.execute_operation(operation));
+        }
+        for (subject, is_equal) in [
+            ("terms of settlement", next_terms == terms),
+            ("leader regions", leaders == self.leaders),
+            ("limits on ids", identity == self.identity),
+        ] {
+            ensure!(
+                is_equal,
+                "operations",
+                "slot {} has other {subject}",
+                self.get_link().slot
+            );
+        }
+        Ok(())
+    }
+
     /// Refuses terms of settlement without an agent, under which no cap could be set or cycle settled.
     fn check_agent(&self, operations: &[Operation]) -> Result<()> {
         let sets_agent = |operation| matches!(operation, &Operation::SetSettlementAgent { .. });

@@ -153,6 +153,26 @@ pub(super) async fn check_change(context: Context, body: Body) -> Result<Respons
     respond_with_job(&context, job).await
 }
 
+/// Check the effect of a change
+///
+/// No configuration shows the terms of settlement, the limits on ids or the leader regions. The answer
+/// is 422 if this validator's finalized state has other values of these than the change sets.
+#[utoipa::path(
+    post,
+    path = "/v1/configuration/effect",
+    request_body(content((Change = "application/json"))),
+    responses((status = OK, description = "The state that has those values", content((ChangeStatus = "application/json")))),
+)]
+pub(super) async fn check_effect(context: Context, body: Body) -> Result<Response, ApiError> {
+    let body = read_body(&context, body, MAX_BODY_BYTES).await?;
+    let job = move |state: &State| {
+        let tip = state.reader.get_chain_state();
+        (tip.check_effect(&decode_json(&body)?)).map_err(records::convert_error)?;
+        Ok(ChangeStatus::from(&*tip))
+    };
+    respond_with_job(&context, job).await
+}
+
 /// Submit a record
 ///
 /// The answer is 422, with the cause, if the next slot would skip the record. An accepted record is not

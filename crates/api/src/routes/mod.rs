@@ -62,6 +62,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AnyRole, routes!(configuration::get_change_status)),
         (Operator, routes!(configuration::get_schedule)),
         (Operator, routes!(configuration::check_change)),
+        (Operator, routes!(configuration::check_effect)),
         (AnyRole, routes!(configuration::submit_record)),
         (Operator, routes!(health::get_metrics)),
         (AnyCertificate, routes!(health::get_liveness)),

@@ -52,6 +52,7 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/configuration/changes", ANY_ROLE),
     ("GET /v1/configuration/schedule", "o*"),
     ("POST /v1/configuration/dry-run", "o*"),
+    ("POST /v1/configuration/effect", "o*"),
     ("POST /v1/configuration/records", "mMo*"),
     ("GET /metrics", "o*"),
     ("GET /livez", "mcMao*-"),
@@ -95,7 +96,9 @@ async fn every_route_admits_exactly_its_roles() {
             let body = match path {
                 "/v1/transfers" => encode_submission(&transfers),
                 "/v1/lookups" => LookupRequest { keys: vec![key] }.encode(),
-                "/v1/configuration/dry-run" => serde_json::to_vec(&build_change(2)).unwrap(),
+                "/v1/configuration/dry-run" | "/v1/configuration/effect" => {
+                    serde_json::to_vec(&build_change(2)).unwrap()
+                }
                 "/v1/configuration/records" => {
                     serde_json::to_vec(&sign_suspension(&fixture)).unwrap()
                 }

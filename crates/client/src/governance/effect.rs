@@ -125,10 +125,8 @@ pub(super) fn find_activations(
             // No configuration shows these, so `is_reflected` would hold before their execution.
             let is_lasting = !matches!(
                 operation,
-                Operation::CancelValidatorChange
-                    | Operation::RequireFaultMargin { .. }
-                    | Operation::SetIdLimits { .. }
-            ) && !operation.changes_settlement()
+                Operation::CancelValidatorChange | Operation::RequireFaultMargin { .. }
+            ) && !operation.is_state_operation()
                 && !operations[index + 1..]
                     .iter()
                     .any(|later| is_overridden(operation, later));

@@ -260,7 +260,7 @@ fn print_activations(
     }
     if activations.is_empty() {
         print_line!(
-            "the validators state that its number is used; it changes no configuration, so `show` tells its result"
+            "the validators state that its number is used and that it is in force; it changes no configuration, so this has no proof"
         );
     }
     Ok(())

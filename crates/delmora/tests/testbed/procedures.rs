@@ -341,3 +341,49 @@ fn a_quota_is_proposed_executed_and_shown() {
             .then_some(())
     });
 }
+
+#[test]
+fn a_change_without_a_configuration_fails_if_another_took_its_number() {
+    let (_network, _validators, directory) = start_network();
+    let path = directory.path();
+    let [agent, other_agent] =
+        [1, 2].map(|seed| delmora_types::SecretKey::from_seed([seed; 32]).get_public_key());
+    let executed = format!(
+        "--settlement-agent {agent} --permanent-id-quota 0=64 default=800 --max-block-bytes 1000000 --leader-regions region"
+    );
+    let submit = approve_change(path, "executed", &executed, 0..3);
+    let void_changes = [
+        (
+            &*format!("--settlement-agent {other_agent}"),
+            "terms of settlement",
+        ),
+        (
+            &format!("--settlement-agent {agent} --enforce-caps true"),
+            "terms of settlement",
+        ),
+        ("--permanent-id-quota default=900", "limits on ids"),
+        (
+            "--import-allowance 1=5 --max-block-bytes 1000000",
+            "limits on ids",
+        ),
+        ("--leader-regions", "leader regions"),
+    ]
+    .into_iter()
+    .enumerate()
+    .map(|(index, (operations, subject))| {
+        (
+            approve_change(path, &format!("void-{index}"), operations, 0..3),
+            subject,
+        )
+    })
+    .collect::<Vec<_>>();
+    run_successfully(path, &submit);
+    for (submit_void, subject) in void_changes {
+        assert_fails_with(path, &submit_void, &format!("has other {subject}"));
+    }
+    run_successfully(path, &submit);
+
+    let submit = approve_change(path, "regions", "--leader-regions", 0..3);
+    let output = run_successfully(path, &submit);
+    assert!(!output.contains("verified:"), "{output}");
+}

@@ -107,6 +107,15 @@ impl Operation {
         )
     }
 
+    /// Returns whether it changes the state of protocol version 4, and no configuration.
+    pub fn is_state_operation(&self) -> bool {
+        self.changes_settlement()
+            || matches!(
+                self,
+                Self::SetIdLimits { .. } | Self::SetLeaderRegions { .. }
+            )
+    }
+
     /// Returns whether it needs a key generation (G4).
     pub fn changes_validator_set(&self) -> bool {
         matches!(
@@ -198,15 +207,9 @@ impl Change {
             })
     }
 
-    /// Iterates over the operations that change the state of protocol version 4, and no configuration.
+    /// Iterates over the operations for which [`Operation::is_state_operation`] holds.
     pub(super) fn iter_state_operations(&self) -> impl Iterator<Item = &Operation> {
-        self.operations.iter().filter(|operation| {
-            operation.changes_settlement()
-                || matches!(
-                    operation,
-                    Operation::SetIdLimits { .. } | Operation::SetLeaderRegions { .. }
-                )
-        })
+        (self.operations.iter()).filter(|operation| operation.is_state_operation())
     }
 
     /// Returns the margin of its last [`Operation::RequireFaultMargin`].

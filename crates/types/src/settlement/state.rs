@@ -230,7 +230,7 @@ impl SettlementState {
         let (slot, previous) = (block.get_header().slot, self.stored.clone());
         let has_new_members = self.add_members(latest.get_members());
         let capped_members = self.execute_records(block, latest);
-        (operations.iter()).for_each(|operation| self.execute_operation(operation));
+        (operations.iter()).for_each(|operation| self.stored.terms.execute_operation(operation));
         if let Some(schedule) = previous.terms.schedule
             && schedule.compute_next_time_ms(*starts_ms.start()) <= *starts_ms.end()
         {
@@ -331,18 +331,6 @@ impl SettlementState {
             }
         }
         member_indexes
-    }
-
-    fn execute_operation(&mut self, operation: &Operation) {
-        let terms = &mut self.stored.terms;
-        match *operation {
-            Operation::SetSettlementAgent { public_key } => {
-                terms.agent_public_key = Some(public_key);
-            }
-            Operation::SetCapEnforcement { is_enforced } => terms.are_caps_enforced = is_enforced,
-            Operation::SetCycleSchedule { schedule } => terms.schedule = schedule,
-            _ => {}
-        }
     }
 }
 
