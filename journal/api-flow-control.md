@@ -40,6 +40,16 @@ At 100,000 a second the second row cost 4.4 us (one run). At 80,000 the old tree
 
 Eight banks at 60,000 a second: requests of 64 KiB instead of 12 KiB, with the run's digest not hashed, cost 3.2, 3.2 and 3.1 us against 5.5, 5.3 and 5.2. Their p50 was 12, 40 and 10 ms higher.
 
+The client then spaced its early requests 25 ms apart. The whole tree against the old one, alternately:
+
+| Load | Old, us | New, us |
+|---|---|---|
+| 8 banks, 30,000 a second | 11.1, 11.6, 11.4 | 5.2, 5.3, 5.4 |
+| 8 banks, 150,000 a second | Not sustained at 80,000 | 2.8 |
+| 200 banks, 40,000 a second | Its p99 was 3.2 to 5.0 s, which voids the figure; 14.6 earlier | 7.8, 7.8, 10.8, at a p99 of 0.7 to 0.8 s |
+
+**The target of 4 us is met only where requests are large.** The rest is the cost of a request, which only fewer requests would lower.
+
 | Rejected | Why |
 |---|---|
 | A compact result format | Encoding is under 0.3 us a transfer, and a table already has one multiproof for each batch. Two clients and the checker would need a second decoder |
@@ -95,6 +105,19 @@ The admission thread also needed such a turn between two jobs. It now takes its 
 |---|---|---|---|
 | Before | 23,301; 20,287 | 7.7; 10.4 | 322,341; 407,306 |
 | After | 51,126; 57,006 | 1.4; 1.2 | 0; 0 |
+
+## Overload by large banks
+
+Four validators with one core each, 100 banks at 30,000 bundled transfers a second, and four of them raising the total to 240,000 for 8 s, with resends and polls. Other work took up to 60% of those cores:
+
+| The I/O thread's nice value | Cores that a validator got | Goodput | Smallest banks' p99, s | Resubmitted |
+|---|---|---|---|---|
+| 10 | 1.0; 0.4 | 148,491; 57,339 | 1.1; 5.7 | 287,262; 2,171,901 |
+| 3 | 0.8; 0.5 | 156,570; 61,505 | 1.8; 7.3 | 44,312; 499,328 |
+
+Nice 3 may cut the resubmissions, but the noise exceeds its effect on goodput and latency, so 10 stays. It needs a quiet machine.
+A run at 400,000 a second, whose validators got a third of a core, fell to 47,240. Its audit timed out reading blocks from a validator that was still 3.5 million transfers short of the load, and reported that as P4.
+That validator's I/O thread had got 18 ms a second. The timeout was not traced further.
 
 ## Threads
 
