@@ -151,16 +151,31 @@ Windows are now limited in bytes too, since a piece is at least one slot: 56 key
 
 | Result | Figure | Method |
 |---|---|---|
-| `region-return` | 8.2 s, 36 times real time, 1.01 copies, p99 +3%; 117 MB/s once started | `bench-sync --validators 31 --cpu-cost-factor 2 --wiped-count 2`, 300 s behind |
-| The same on processes, 60 s behind | 14.5 times before, 23.5 after, with a restart of 0.3 s | Four validators and their load on four cores, one run each. It includes the faster decoding and execution of the same period |
-| `peak-region-outage` | 7.6 s, 0.90 copies, p99 +12% | `bench-sync --validators 31 --outage-s 35 --rate 12500 --transfer-bytes 3200 --bundles --max-block-bytes 32000000 --link-mbit-s 2500 --wiped-count 0`. It has the peak's bytes, and an eighth of its transfers |
-| `empty-disk` | 93 MB/s, or 74% of 1 Gbit/s, once started; 46 MB/s over all 99 MB | Four processes, one run. The first records were stored 0.7 s after the state, and the rate took 0.5 s more to build up |
+| `region-return`, simulated | 7.75 s, or 38 times real time, at the link's rate; 9.66 s, or 31 times, with a CPU factor of 2. 1.00 copies, p99 +1% | `bench-sync --validators 31 --wiped-count 2`, 300 s behind, one seed |
+| The same on processes, 60 s behind | 14.5 times before; 23.5 and 12.9 after, with a restart of 0.3 s | Four validators and their load on four or eight shared cores. It includes the faster decoding and execution of the same period |
+| `peak-region-outage`, simulated | 5.65 s, 0.99 copies, no higher p99 | `bench-sync --validators 16 --outage-s 35 --rate 100000 --transfer-bytes 400 --bundles --max-block-bytes 32000000 --link-mbit-s 2500 --wiped-count 0`, one seed |
+| The same on processes, frozen for 15 s | 2.8 s, 0.78 copies, at most 986 MB, no violation | Four validators at 100,000 transfers of 400 bytes a second, on 20 shared cores, one run. By proportion 35 s take 6.6 s |
+| `empty-disk` | 93 and 75 MB/s once started, or 74% and 60% of 1 Gbit/s; 46 and 42 MB/s over all 99 MB | Four processes, two runs. The first records were stored 0.7 and 0.5 s after the state, and the rate took 0.5 s more to build up |
 
-The model sends a block in one piece on the core that also votes, where the network thread yields after 128 KiB. That is the likely cause of the 12%; it was not isolated.
-The ledger thread now reports the gaps with the installed state, which removes up to 0.25 s of that start (calculated).
+Before the second run of `empty-disk`, the ledger thread began to report the gaps with the installed state. The rest of that start is round trips: a peer gets one request at first, and these three were 64 to 120 ms away.
+So the target is missed at this size, and met only by a download of several hundred MB (calculated). More requests at first were not tried, since each silent peer would hold more pieces for a timeout.
 
-`bench-sync` had gone from 3,060 to 3,930 ms with protocol version 4. The budget was its limit, as the first row shows, but which commit moved the figure was not bisected.
-With a CPU factor of 3 the model's execution alone takes about 2 s, so that case misses the new target of 1,500 ms.
+**The simulator flattered every catch-up.** One wake-up ran all queued ledger tasks, so synced blocks overtook their modelled execution. A lag that fell faster than that cost allows showed it.
+The results just above are from the corrected model. The first row of the changes is not: its case now takes 2,860 ms, in which the lag falls at exactly the modelled rate of execution, and so misses the new target of 1,500 ms.
+With a CPU factor of 3, no download reaches 30 times real time. The case's rise from 3,060 to 3,930 ms with protocol version 4 happened while the servers' budget was its limit. Which commit moved it was not bisected.
+
+### Tried and dropped: a deeper queue for the ledger
+
+On processes no thread was saturated: 60 s of the reference load took about 2.8 s of CPU, of which the ledger thread had 1.1 and decoding 0.6. The core hands the ledger eight blocks, and a synced one counts until its fsync, so the ledger can idle through commits.
+A trial allowed up to 32 blocks of the same total size while far behind.
+
+| Seconds from the restart to 64 slots behind | Pair 1 | 2 | 3 |
+|---|---|---|---|
+| Eight blocks | 3.76 | 3.67 | 3.22 |
+| Up to 32 | 3.09 | 3.98 | 2.73 |
+
+That is inconclusive. The four cores were shared, at load averages of 100 to 235, and a thread waited up to 2 s for one. Three more runs on other cores waited over 5 s, and took 7.6 s with eight blocks and 9.3 and 7.4 s with 32.
+The trial also changed the schedule of `forged_history_is_rejected_if_the_first_source_is_random`, which then saw too few forgeries. It is worth repeating on a quiet machine. Until then, 30 times real time is not shown on processes: all these runs reached 6 to 21 times.
 
 ### Not built: blocks in parts
 
