@@ -125,3 +125,20 @@ An origin without a backlog of its own now waits for no co-holder unless the cha
 
 At 100 validators `retry-storm` now clears in 7.7 s with 1.0% of repeats, against 7.9 s and 2.2%. `fallback-storm` clears in 4.3 s, which misses 4 s. The first nine blocks take 1.5 s and are a third full, since they are proposed before the origins' credit has crossed the links of 300 Mbit/s.
 With exactly a quorum (13 validators, a halt of 20 s) the backlog clears in 3.8 s, and 30 of the 36 blocks after the first nine are over 90% full.
+
+## Batches that only leaders get
+
+With the failure detector, the windows and the clients' new failover, `transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin` at 16 validators left transfers unfinished in two of eight seeds.
+The credit was not the cause. Honest leaders filled their blocks with a flood that every voter had to fetch, and the chain stalled for 4 s at a time. Which change made it worse is not known.
+
+An earlier rule counted each fetch as waste, and so penalized honest origins behind silent relays. This one needs three quarters of an origin's recent bytes, lapses within a few blocks, and leaves such origins a quarter of a block.
+A flooder can evade it by relaying over a quarter of its bytes, which was not measured. Seeds 1, 2, 4, 6, 7 and 8, each with the same leaders in all rows:
+
+| Build | Settled p99, s | Slowest transfer, s |
+|---|---|---|
+| Release 0.4.0 | 2.5, 1.7, 2.5, 2.8, 2.8, 2.1 | 6.7, 7.5, 11.9, 11.8, 8.2, 5.1 |
+| Without the rule | 2.3, 6.5, 2.3, 2.8, 9.9, 3.5 | 5.6, unfinished, 11.1, 11.0, unfinished, 11.4 |
+| With it | 1.0, 1.1, 1.0, 1.1, 1.2, 1.1 | 6.2, 6.1, 7.5, 7.0, 8.6, 8.1 |
+
+The `repeat-flooder` attack above then has 1,303 and 1,287 ms for seeds 1 and 5. `saturation` ends at 3.0 s for small banks, and `fallback-storm` at 4.4 s.
+The earlier comparisons of attacks with release 0.4.0 used its one order of leaders for all seeds.
