@@ -37,7 +37,7 @@ struct Canary {
 enum FailureKind {
     /// A request failed, or a probe is unanswered. A replacement must answer a probe.
     Unresponsive,
-    /// It states an impairment. A replacement must state none, and show a later slot.
+    /// It states an impairment. A replacement must state none.
     Impaired,
     /// It resolves no transfer. A replacement must prove that the chain advances.
     Stalled,
@@ -436,8 +436,10 @@ impl Selector {
                             search.replacement.take_if(|offer| offer.1 == candidate);
                             continue;
                         }
-                        // In a halt, a standby of release 0.4.0 states no impairment either.
-                        if state.slot.max(state.proved_slot) <= search.slot {
+                        // One that sends no flow headers states no impairment in a halt either.
+                        if state.window_bytes.is_none()
+                            && state.slot.max(state.proved_slot) <= search.slot
+                        {
                             endpoints.request_proof(candidate, search.slot.next(), outbox);
                             continue;
                         }

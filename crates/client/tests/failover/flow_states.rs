@@ -170,15 +170,19 @@ fn a_bank_leaves_a_slow_disk_and_returns_when_it_has_recovered() {
     assert_eq!(network.count_moves().0, 1);
 }
 
-/// So does a standby of release 0.4.0, or one behind a proxy that drops the header.
+/// A standby of release 0.4.0 states none, nor does one behind a proxy that drops the headers.
 #[test]
 fn a_halt_moves_nothing_to_a_standby_that_states_no_impairment() {
-    let mut network = Network::start("aab", 20);
+    let mut network = Network::start_release("aab", 20, false);
+    network.has_flow_states[HOME] = true;
     network.is_halted = true;
     network.run_for(400);
     network.impairments[HOME] = Some(Impairment::Isolated);
     network.run_for(5000);
     assert_eq!(network.count_moves(), (0, 0));
+    network.is_halted = false;
+    network.run_for(1000);
+    assert_ne!(network.failover.get_active_endpoint(), HOME);
 }
 
 #[test]

@@ -58,8 +58,8 @@ pub struct Network {
     pub failover: Failover,
     pub behaviors: Vec<Behavior>,
     pub is_halted: bool,
-    /// Whether the validators send flow control headers, which those of release 0.4.0 do not.
-    has_flow_states: bool,
+    /// Whether each validator sends flow control headers, which those of release 0.4.0 do not.
+    pub has_flow_states: Vec<bool>,
     pub impairments: Vec<Option<Impairment>>,
     /// The time from a slot's finalization to the responses with its receipts.
     pub receipt_delay_ms: u64,
@@ -110,7 +110,7 @@ impl Network {
             }),
             behaviors: vec![Behavior::Honest; regions.len()],
             is_halted: false,
-            has_flow_states,
+            has_flow_states: vec![has_flow_states; regions.len()],
             impairments: vec![None; regions.len()],
             receipt_delay_ms: 0,
             sealed_slots: vec![Vec::new(); regions.len()],
@@ -286,7 +286,7 @@ impl Network {
         if open.response.is_none() && open.arrival_ms <= self.now_ms {
             let time_ms = self.now_ms + self.one_way_ms[open.endpoint];
             open.response = self.build_response(&open).map(|result| (time_ms, result));
-            if self.has_flow_states && open.response.is_some() {
+            if self.has_flow_states[open.endpoint] && open.response.is_some() {
                 open.flow_state = self.build_flow_state(open.endpoint);
             }
         }
