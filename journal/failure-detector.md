@@ -32,7 +32,7 @@ A faulty backup can thus keep a colleague in the schedule, where L6 still skips 
 Relays were "the first usable validator from an index on", so the successor of eight frozen neighbours carried nine shares. They are now drawn from the usable ones.
 
 **Why a quarter of the slots of four validators used a backup view.** `delmora bench healthy --validators 4 --rate 200 --duration 30` showed 14 backup slots of 120, all from L6 and all in the first window.
-Slot 1 is overdue when the processes start, and the farthest validator ends its rejoin 280 ms after the others. A leader thus failed once, became the only suspect (`f` = 1), and had its quarter of the next 64 slots skipped in advance, until the schedule passed over it. Runs of 16 s or less saw nothing else. It cost no latency. Views of slots that start before the validators have rejoined no longer count for L6.
+Slot 1 is overdue when the processes start, and the farthest validator ends its rejoin 280 ms after the others. A leader thus failed once, became the only suspect (`f` = 1), and had its quarter of the next 64 slots skipped in advance, until the schedule passed over it. Runs of 16 s or less saw nothing else. It cost no latency. Views of slots that start before the validators have rejoined no longer count for L6, and such a run now has 0 backup slots of 60.
 
 ## Wrong guesses and failures
 
@@ -40,6 +40,7 @@ Slot 1 is overdue when the processes start, and the farthest validator ends its 
 - A slow disk was measured for each request. A request that joins a running fsync looked fast, so the verdict never settled. It is now the oldest request of each fsync.
 - Under CPU saturation (`--cpu-cost-factor 20`, 22 validators) validators reported a slow disk 27 times, since the results of fsyncs wait in the core's queue. Their banks moved, and resubmitted 107,000 transfers instead of 14,000. The threshold now includes the allowance and follows the peers' fsyncs.
 - Each validator now judges a view by its own wait, so lists of suspects can differ. A suspect whose view succeeds is cleared.
+- A validator whose links were closing one by one timed out all four leaders of a slot, which cost a coin view after the heal. A link that has just closed now ends only the current view.
 - `gray-failure` stalled for 1,046 ms when a leader was cut off halfway through sending its proposal. The 14 validators without it timed out early, which is too few to join, and the other 61 waited for their deadlines. Such a timeout now goes to all.
 - `echo-delayer` rose from 586 to 606 ms, since the mock's own echoes are older without beacons. The seal time now counts a proposer's round trip only up to the farthest validator's.
 - Two mutation tests detected their mutation by chance. In one the attacker had left the schedule at slot 243, and no crash replaced it in the list any more. Both now provoke their case.
@@ -52,6 +53,13 @@ Slot 1 is overdue when the processes start, and the farthest validator ends its 
 |---|---|---|---|
 | Before | 1,028, 1,226, 1,883, 1,609, 1,911, 1,160, 1,234, 1,180, 1,261, 1,126 | 792 to 1,662 | 383 to 1,194 |
 | The detector alone | 1,165, 1,162, 1,156, 1,228, 1,207, 1,175, 1,205, 1,173, 1,188, 949 | 747 to 1,087 | 371 to 836 |
+| With the release's other changes | 950, 1,150, 1,134, 1,212, 1,185, 1,211, **1,375**, 1,174, 1,192, 961 | 741 to 1,097 | 381 to 862 |
+| The same with heartbeats every 100 ms | 1,172, 1,151, **1,407**, 1,224, **1,322**, 1,000, **1,355**, 1,157, 1,189, 1,195 | 744 to 1,094 | 376 to 884 |
+
+Heartbeats every 100 ms would save about half a core of a machine that runs 100 processes, but miss three onsets, and `gray-failure` too: 1,589 against 1,442.
+
+In seed 7 the leader of slot 24 froze 31 ms before its turn. Its deadline ended view 0 before any probe did, and the backup's block was final 830 ms after the slot's start.
+One batch had just missed slot 23, as some do in a healthy run, and waited behind slot 24. From its seal time, its oldest transfer is probably the one that took 1,375 ms.
 
 One run each with seed 1, in the simulator with `--machine-costs`:
 
@@ -63,7 +71,7 @@ One run each with seed 1, in the simulator with `--machine-costs`:
 | `slow-disks`: settled p99 of all banks; of the worst bank | 1,094; 1,292 without the report | 689; 833 | 700 for each bank |
 | `healthy`: p50; p99; messages in the peak second | 424; 589; 90,027 | 425; 591; 88,801 | At most 12% more |
 
-Heartbeats are 6,000 messages a second, and the beacons were about as many. A small network pays more: 38% more messages with four validators, and 19% with 16.
+Heartbeats are 6,000 messages a second. The total is about unchanged, since beacons are gone, but each heartbeat is a wake-up: with empty blocks, 100 processes on one machine used 1.1 cores more. A small network pays more: 38% more messages with four validators, and 19% with 16.
 
 `region-outage` misses by the healthy path's fixed costs: propagation alone needs 600 ms without us-east. The worst bank of `slow-disks` is a small one, whose p99 is its maximum, and a healthy run's maximum is 850 ms.
 

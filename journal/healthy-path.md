@@ -44,7 +44,8 @@ The schedule already excludes the leaders of the last `f` slots. Taking the best
 | The same 9 spread among the 25 | 360/528 | 371/533 | 395/547 |
 | us-east and us-west in turn | 363/532 | 373/540 | 396/553 |
 
-In the simulator, `--central-leaders` gives 343/509, 343/509 and 343/512, which is about 24/26 less than the row above.
+In the simulator, `--central-leaders` gives 343/509, 343/509 and 343/512, which is about 24/26 less than with the reservation alone.
+With 16 real processes, `delmora bench central-leaders --rate 1500` had a p99 of 560 to 566 in each 5 s before the change took effect, and 533 to 543 after it (one run).
 
 **It is a switch.** The worst case is today's, `f` slots. But today an attacker leads a third of the slots in short runs, and one who owns the listed regions would get the worst case in every cycle, unseen by L6 if it leaves out one bank.
 The ranking is a governed list of regions, and no matrix of round trips: operators must approve it either way, and the list is what they can judge.
@@ -55,4 +56,16 @@ A first measurement showed no gain at all. Benchmarks never ran the simulator's 
 
 ## The seal margin
 
-Unchanged at 20 ms. A smaller one has failed on machines before, and could not be measured on them again.
+With central leaders, seed 1 and `--duration-s 6`, one run each; the last figure is the maximum:
+
+| `seal_margin_ms` | Default costs | `--machine-costs` |
+|---|---|---|
+| 20 | 343/509, 552 (over 10 s) | 395/558, 826 |
+| 10 | 337/502, 673 | 391/554, 788 |
+
+Ten milliseconds gain only 4 to 7, since the proposer waits for late origins instead, and with default costs batches begin to miss their slots. A smaller margin has also failed on machines before. It stays at 20.
+
+## What remains
+
+With all of the above, the simulator meets the median at its default costs and misses the p99 by 9 ms; with the default leaders it misses both. At `--machine-costs` it misses by 45 and 58 ms.
+Propagation with central leaders alone is 458 ms at p99, so the target leaves 42 ms for three fsyncs, the margin and all processing. Regional lanes (calculated: 466 with the costs) were not tried.

@@ -24,12 +24,13 @@ Only timeouts move, and V5 and C4 allow them at any time, so the rule holds in v
 The rule needs a recent block of a leader view, since under asynchrony every leader fails and the suspects are arbitrary. A first version assumed such a block at the start, and raised `asynchrony` from 0.44 to 0.46 cores a validator, over its target.
 
 **Remainder.** An attacker becomes a suspect only when a block shows its failure, and blocks are delivered in order. With genesis seed 25, slot 1 has four attackers as its leaders and two as its first winners.
-It takes 8.2 s, no failure counts meanwhile, and the backlog lasts beyond the tenth second: the p99 is 2,749 ms, and the maximum 8,791 ms. These options are not built:
+It takes 8.2 s, no failure counts meanwhile, and the backlog lasts beyond the tenth second: the p99 is 2,749 ms, and the maximum 8,791 ms. These options do not close it:
 
 | Option | Why not |
 |---|---|
 | Count failures when a certificate arrives, out of order | The first failure of each attacker still costs a deadline, and those make up slot 1 |
 | No allowance of 300 ms while one slot holds up the chain | It would save 600 ms in each late view, but honest leaders need it after a halt |
+| The [failure detector](../failure-detector.md) | It is built, but these attackers send heartbeats and answer probes |
 | Forward a proposal to those that time out without it | A new message, so only for version 4; the attacker can withhold a batch instead |
 
 **Tests.** `proposals_that_just_miss_a_quorum_cost_little_latency` and `a_slot_whose_leaders_are_all_suspects_costs_little_latency` pass.

@@ -78,7 +78,10 @@ impl Instance {
         leader: ValidatorIndex,
     ) -> Option<Event> {
         if context.peers.is_unable_to_lead(leader, self.slot) {
-            Some(Event::TimedOutEarly)
+            // The links of a validator that is being cut off close one by one, while it still counts a
+            // quorum. Its timeouts would spoil the backup views that are needed after the heal.
+            (view == self.view || !context.peers.has_just_disconnected(leader))
+                .then_some(Event::TimedOutEarly)
         } else if context.suspects.contains(leader)
             && (!self.has_last_leader(context, view) || self.has_only_suspects(context))
         {

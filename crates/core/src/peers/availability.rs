@@ -143,6 +143,13 @@ impl Peers {
         self.peers[peer].failed_ms
     }
 
+    pub fn has_just_disconnected(&self, peer: ValidatorIndex) -> bool {
+        let peer = &self.peers[peer];
+        peer.last_message_ms.is_none()
+            && (peer.failed_ms)
+                .is_some_and(|failed_ms| self.now_ms < failed_ms + timing::SILENCE_SLACK_MS)
+    }
+
     /// L6: returns whether `peer` is unreachable, or has been so recently that it may still be catching up.
     pub fn is_recovering(&self, peer: ValidatorIndex) -> bool {
         self.is_unreachable(peer) || self.now_ms < self.peers[peer].recovering_until_ms
