@@ -175,7 +175,7 @@ A trial allowed up to 32 blocks of the same total size while far behind.
 | Up to 32 | 3.09 | 3.98 | 2.73 |
 
 That is inconclusive. The four cores were shared, at load averages of 100 to 235, and a thread waited up to 2 s for one. Three more runs on other cores waited over 5 s, and took 7.6 s with eight blocks and 9.3 and 7.4 s with 32.
-The trial also changed the schedule of `forged_history_is_rejected_if_the_first_source_is_random`, which then saw too few forgeries. It is worth repeating on a quiet machine. Until then, 30 times real time is not shown on processes: all these runs reached 6 to 21 times.
+It is worth repeating on a quiet machine. Until then, 30 times real time is not shown on processes: all these runs reached 6 to 21 times.
 
 ### Not built: blocks in parts
 
@@ -201,3 +201,9 @@ An earlier version of the script could miss the start or the end of the cut, and
 ### Downloads share their timeouts
 
 Each download ranked the peers by itself, so state sync, the ids and range sync each waited for the same silent neighbours. `f_peers_that_stall_or_lie_do_not_prevent_recovery` then took 6,120 ms against its limit of 6,000, once other changes had moved its schedule.
+
+### Two tests that depended on a schedule
+
+- `caps_and_refused_ids_survive_a_state_sync` requires two installed states, and got fewer, probably because range sync replayed its short chain first. The laggard's links now have the 100 ms of the other tests of state sync.
+- `forged_history_is_rejected_if_the_first_source_is_random` required two rejected forgeries in each of twelve recoveries, although a random source need not be the forger. After unrelated changes they had 4, 2, 7, 3, 6, 3, 3, 4, 3, 1, 3 and 5, with no timeout, and all twelve were correct.
+  It now continues until twelve recoveries have had two, for at most 16. We first blamed the deeper queue above, but it failed without that too.

@@ -38,6 +38,8 @@ fn forged_history_is_rejected_if_the_first_source_is_random() -> Verdict {
     restore_after_wipes(create_scenario(), 0, 2)
 }
 
+/// Requires twelve recoveries that each reject `min_rejected_count` replies. Without a hold, a download
+/// can end before it asks the forger, so up to four other recoveries may be among them.
 fn restore_after_wipes(scenario: Scenario, hold_ms: u64, min_rejected_count: u64) -> Verdict {
     let mut scenario = shorten_windows(scenario);
     scenario.region_count = 2;
@@ -45,7 +47,8 @@ fn restore_after_wipes(scenario: Scenario, hold_ms: u64, min_rejected_count: u64
     let byzantine_peer = ValidatorIndex(2);
     scenario.misbehaviors = vec![(byzantine_peer, Misbehavior::FalseHistory)];
     let mut simulation = start_network(scenario, 8 * WINDOW_MS)?;
-    for wipe_count in 1..=12 {
+    let (max_wipe_count, mut attacked_count) = (if hold_ms > 0 { 12 } else { 16 }, 0);
+    for wipe_count in 1..=max_wipe_count {
         let rejected_count = simulation.get_event_count(Event::SyncReplyRejected);
         simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
         // State sync needs `f + 1` statuses. Holding the honest ones lets the laggard measure the
@@ -73,12 +76,15 @@ fn restore_after_wipes(scenario: Scenario, hold_ms: u64, min_rejected_count: u64
             simulation.get_event_count(Event::StateInstalled),
             wipe_count
         );
-        assert!(
+        attacked_count += u32::from(
             simulation.get_event_count(Event::SyncReplyRejected)
-                >= rejected_count + min_rejected_count
+                >= rejected_count + min_rejected_count,
         );
+        if attacked_count == 12 {
+            return Ok(());
+        }
     }
-    Ok(())
+    panic!("{attacked_count} of {max_wipe_count} recoveries rejected {min_rejected_count} replies");
 }
 
 /// The cold store is down, so only peers have the old records. The nearest one forges them.
