@@ -289,10 +289,25 @@ impl Simulation {
             } => {
                 let first = self.scenario.get_genesis_count() + self.operators.added_count;
                 self.operators.added_count += added_count;
-                let removed = validators
-                    .sample_members(removed_count, &mut self.random)
-                    .iter()
-                    .map(|index| Operation::RemoveValidator { index });
+                // Each bank of the reference load keeps one live validator.
+                let failing = self
+                    .scenario
+                    .bank_load
+                    .unwrap_or_default()
+                    .failing_validators;
+                let keeps_banks_served = |removed: &ValidatorSet| {
+                    self.banks.banks.iter().all(|bank| {
+                        let listed = ValidatorSet::from_iter(bank.endpoints.iter().copied());
+                        !(listed - failing - *removed).is_empty()
+                    })
+                };
+                let mut sample = || validators.sample_members(removed_count, &mut self.random);
+                let removed = (std::iter::repeat_with(&mut sample)
+                    .take(1000)
+                    .find(keeps_banks_served))
+                .unwrap_or_else(sample)
+                .iter()
+                .map(|index| Operation::RemoveValidator { index });
                 let added = ValidatorSet::from(first..first + added_count)
                     .iter()
                     .map(|index| self.describe_validator(index));
