@@ -12,8 +12,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB14](kb14-lookup-of-old-receipts.md) | Slow disks: lookups fail, backlogs clear late | Partly fixed | 4 MiB of cache | Lookups are fixed. A longer wait for the previous proposal cleared no backlog, nor did [more credit](../mempool.md) |
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Partly fixed | 6 to 9% of the goodput | Windows, and a [credit that follows the CPU](../mempool.md). Small banks still wait over 3 s |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
-| [KB91](kb91-slow-links.md) | Clients fail on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off | Growing timeouts, and a wait for slow validators until one states that it is current |
-| [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Fixed | One status request after a timeout | A validator states whether it is current, so the bank's clock does not enter |
+| [KB412](kb412-resubmissions-without-a-window.md) | Resubmissions to saturated validators of 0.4.0 | Open | | No attempt |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 
 ## Closed
@@ -197,6 +196,8 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB233](kb233-show-without-proofs.md) | `show` printed a replaced key | Fixed | None recorded |
 | [KB234](kb234-statement-after-the-switch.md) | `statement` failed after the switch | Fixed | None recorded |
 | [KB235](kb235-restart-revokes-an-override.md) | An outage revokes a fresh override | Fixed † | One more WAL record |
+| [KB91](kb91-slow-links.md) | Clients failed on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off |
+| [KB299](kb299-waits-for-a-current-slot.md) | Lookups waited for a current slot | Fixed | One status request for a lookup without a result |
 | [KB236](kb236-no-submission-after-the-switch.md) | Submissions failed after the switch | Fixed; see KB299 | They pause for one window |
 | [KB237](kb237-pending-across-the-switch.md) | A transfer was paid twice across the switch | Fixed; see KB291 | Such a row blocks its file until a window before its expiry |
 | [KB238](kb238-misdecoded-references.md) | A misdecoded reference was paid again | Fixed; see KB290 | A row that was paid so needs its UUID |

@@ -30,9 +30,8 @@ fn overloaded_answers_are_retried_with_backoff_or_after_retry_after() {
 }
 
 /// The bank offers more than all of its validators finalize, and they freeze in turn.
-#[test]
-fn failovers_past_saturation_resubmit_a_bounded_share() {
-    let mut network = Network::start("aab", 10);
+fn assert_resubmissions_are_bounded(has_flow_states: bool) {
+    let mut network = Network::start_release("aab", 10, has_flow_states);
     network.batch_capacity = 6;
     for index in 0..12 {
         network.run_for(3500);
@@ -44,8 +43,20 @@ fn failovers_past_saturation_resubmit_a_bounded_share() {
     assert!(failover_count > 0);
     assert!(
         resubmitted_count * 5 <= network.now_ms / 10,
-        "{resubmitted_count}"
+        "{resubmitted_count} resubmissions exceed a fifth of the transfers"
     );
+}
+
+#[test]
+fn failovers_past_saturation_resubmit_a_bounded_share() {
+    assert_resubmissions_are_bounded(true);
+}
+
+/// KB412.
+#[test]
+#[should_panic = "resubmissions exceed a fifth"]
+fn failovers_between_saturated_validators_of_release_0_4_resubmit_a_bounded_share() {
+    assert_resubmissions_are_bounded(false);
 }
 
 #[test]
