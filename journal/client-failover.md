@@ -243,7 +243,7 @@ The module has about as many lines as before, since impairment and progress are 
 
 ### What failed
 
-- **Trusting the absence of `Delmora-Impaired`.** A test's proxy dropped the header, as release 0.4.0 does, and a transfer moved in a halt. Such a standby must now show a later slot. Requiring that of all standbys delays the move while the cut leaders fail: the simulator's `gray-failure` had a maximum of 1,667 ms in the one run with that rule.
+- **Trusting the absence of `Delmora-Impaired`.** A test's proxy dropped the header, as release 0.4.0 does, and a transfer moved in a halt. Such a standby must now show a later slot. Requiring that of all standbys delays the move while the cut leaders fail: the simulator's `gray-failure` had a maximum of 1,667 ms with that rule and 1,600 without it, one run each at 100 validators. An earlier tree had 1,411, and the rest of that rise was not traced.
 - **A pause of one slot after each refusal,** as the wire rules suggest. Three refusals then equal the stall timeout. With nothing open, the pause starts at 25 ms.
 - **Validators that state no window** have lost the budget's protection. In the simulator's `saturation` with such validators, 280,727 transfers were resubmitted instead of 149,588, at a goodput of 85.0 instead of 85.7%.
   `failovers_past_saturation_resubmit_a_bounded_share` now needs its model validators to state a window; without one, 13,082 are resubmitted where it allows 1,140. That concerns release 0.4.0 during an upgrade.
