@@ -71,6 +71,10 @@ One run each with seed 1, in the simulator with `--machine-costs`:
 | `slow-disks`: settled p99 of all banks; of the worst bank | 1,094; 1,292 without the report | 689; 833 | 700 for each bank |
 | `healthy`: p50; p99; messages in the peak second | 424; 589; 90,027 | 425; 591; 88,801 | At most 12% more |
 
+With the release's last changes to the client, the window and L4, `gray-failure` is 1,600 and so misses; it was 1,442 just before them. The cause is not traced. The worst bank of `slow-disks` is then 929.
+Over 20 s, the `max-faults` seeds 3 and 7 have a p99 of 897 and 934, since the onset is over 1% of such a run. From 2 s after it they have 820 and 795.
+Two attacks at 100 validators miss under the leaders that their seeds now select, as they do without the detector: 1,728 against 1,731, and 1,655 against 1,608.
+
 Heartbeats are 6,000 messages a second. The total is about unchanged, since beacons are gone, but each heartbeat is a wake-up: with empty blocks, 100 processes on one machine used 1.1 cores more. A small network pays more: 38% more messages with four validators, and 19% with 16.
 
 `region-outage` misses by the healthy path's fixed costs: propagation alone needs 600 ms without us-east. The worst bank of `slow-disks` is a small one, whose p99 is its maximum, and a healthy run's maximum is 850 ms.
