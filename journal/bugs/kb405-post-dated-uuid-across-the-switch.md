@@ -30,3 +30,7 @@ submission before the id's range advised to submit it later. A cancellation now 
 
 A second tester had such an id renewed after its range, on the validators' absence of the whole id. For an unmigrated member the client now checks the statement before it believes that absence
 (`a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed`). It still believes it if the statement is too long or cannot be read, and a user of the HTTP API has no such check.
+
+## Lookups
+
+A model tester's run on real processes found that the fix covered only admission: a lookup of such an id was `unknown` at an honest validator, which the checker reported as P6. The API now treats the id as untracked, like a permanent id of an unmigrated member, so it is `indeterminate` in and after its range. The attesters do not apply this rule, so a faulty validator can still gather the id's absence.

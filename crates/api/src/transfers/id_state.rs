@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use delmora_execution::may_be_post_dated_id;
 use delmora_types::{AbsenceClaim, AbsenceRules, ChainState, HistoryQuery, IndexEntry};
 use tokio::time::Instant;
 
@@ -34,7 +35,12 @@ struct Plan {
 }
 
 impl Plan {
-    fn new(rules: AbsenceRules<'_>, claim: &AbsenceClaim, entry: Option<IndexEntry>) -> Self {
+    fn new(
+        rules: AbsenceRules<'_>,
+        claim: &AbsenceClaim,
+        entry: Option<IndexEntry>,
+        is_post_dated: bool,
+    ) -> Self {
         let (key, has_expiry) = (claim.key, claim.has_expiry());
         let attempt_check = rules.plan_check(claim).filter(|_| has_expiry);
         let attempt_query = attempt_check.and_then(|check| check.get_history_query());
@@ -47,7 +53,8 @@ impl Plan {
                 ..Self::default()
             };
         }
-        let (range_query, is_tracked) = (rules.find_range_query(key), rules.is_id_tracked(&key));
+        let range_query = rules.find_range_query(key);
+        let is_tracked = rules.is_id_tracked(&key) && !is_post_dated;
         let recent_query = (!has_expiry && !is_tracked).then_some(HistoryQuery {
             key,
             deadline_ms: None,
@@ -120,7 +127,11 @@ pub(super) async fn find_id_states(
     let rules = tip
         .get_absence_rules()
         .expect("the protocol version never decreases");
-    let plan_claim = |(claim, entry)| Plan::new(rules, claim, entry);
+    let post_dated_times_ms = state.reader.get_post_dated_times_ms();
+    let plan_claim = |(claim, entry): (&AbsenceClaim, _)| {
+        let is_post_dated = may_be_post_dated_id(&tip, claim.key, &post_dated_times_ms);
+        Plan::new(rules, claim, entry, is_post_dated)
+    };
     let plans = Vec::from_iter(claims.iter().zip(entries).map(plan_claim));
     let queries = Vec::from_iter(plans.iter().flat_map(|plan| plan.queries).flatten());
     let mut findings = read_history(state, caller, &queries, wait_until)

@@ -124,6 +124,23 @@ async fn a_post_dated_id_of_version_3_is_refused_until_its_member_has_migrated()
 }
 
 #[tokio::test]
+async fn a_post_dated_id_of_version_3_is_never_reported_as_unused() {
+    let fixture = Fixture::start_version_3().await;
+    let id = build_uuid_v7(synchronize_clock(&fixture) + 3 * WINDOW_MS, 1);
+    let paid = sign_attempt(&fixture, id, 9000);
+    assert_eq!(finalize_next(&fixture, &[&paid], 0), [Outcome::Applied]);
+    switch_version(&fixture);
+    // Within the id's range, and after it.
+    for _ in 0..2 {
+        advance_time(&fixture, 3 * WINDOW_MS);
+        assert_eq!(fixture.look_up_transfer(&paid).await.status, Indeterminate);
+    }
+    migrate_member(&fixture, &[&paid]);
+    let result = fixture.look_up_transfer(&paid).await;
+    assert_eq!((result.status, result.slot), (Finalized, Some(Slot(1))));
+}
+
+#[tokio::test]
 async fn a_migration_makes_the_answers_about_earlier_ids_definite() {
     let (fixture, paid) = start_with_payment().await;
     let old_dated = sign_attempt(&fixture, build_uuid_v7(GENESIS_TIME_MS + WINDOW_MS, 1), 0);
