@@ -55,6 +55,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         validator_count: arguments.validators,
         member_count: arguments.members,
         backup_views: scenario.parameters.backup_views,
+        max_block_bytes: scenario.parameters.max_block_bytes,
         deduplication_window_ms: arguments.deduplication_window_ms,
         permanent_id_quota: arguments.permanent_id_quota,
         net_debit_caps: arguments.net_debit_cap,

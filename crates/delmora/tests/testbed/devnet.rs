@@ -48,7 +48,7 @@ fn wait_for_demo_slot(directory: &Path) -> u64 {
 fn demo_finalizes_transfers_and_the_network_resumes() {
     let directory = create_test_directory();
     let directory = directory.path();
-    let (process, devnet) = start_devnet(directory, "--demo --members 2");
+    let (process, devnet) = start_devnet(directory, "--demo --members 2 --max-block-bytes 3000000");
     let regions: Vec<_> = devnet["validators"]
         .as_array()
         .unwrap()
@@ -67,6 +67,7 @@ fn demo_finalizes_transfers_and_the_network_resumes() {
         "devnet --validators 7",
         "--validators is 7, but the network",
     );
+    assert_fails_with(directory, "devnet --max-block-bytes 2000000", "has 3000000");
     let (process, resumed) = start_devnet(directory, "--demo");
     assert_eq!(resumed["members"], devnet["members"]);
     assert!(wait_for_demo_slot(directory) > first_slot);

@@ -38,6 +38,8 @@ pub struct DevnetOptions {
     pub member_count: Option<u32>,
     /// Number of backup leader views.
     pub backup_views: Option<u32>,
+    /// The genesis parameter of this name.
+    pub max_block_bytes: Option<usize>,
     /// The period in which a dated id is valid.
     pub deduplication_window_ms: Option<u64>,
     /// The number of permanent ids that each member may use.
@@ -94,6 +96,11 @@ fn resolve_validator_count(options: &DevnetOptions, directory: &Path) -> Result<
             "--backup-views",
             options.backup_views.map(|count| count as usize),
             genesis.get_parameters().backup_views as usize,
+        ),
+        (
+            "--max-block-bytes",
+            options.max_block_bytes,
+            genesis.get_parameters().max_block_bytes,
         ),
         (
             "--deduplication-window-ms",
@@ -235,6 +242,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         member_count: options.member_count.unwrap_or(DEFAULT_MEMBER_COUNT),
         parameters: ChainParameters {
             backup_views: options.backup_views,
+            max_block_bytes: options.max_block_bytes,
             deduplication_window_ms: options.deduplication_window_ms,
             permanent_id_quota: options.permanent_id_quota,
             ..ChainParameters::default()
