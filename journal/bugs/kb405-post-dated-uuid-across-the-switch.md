@@ -33,4 +33,4 @@ A second tester had such an id renewed after its range, on the validators' absen
 
 ## Lookups
 
-A model tester's run on real processes found that the fix covered only admission: a lookup of such an id was `unknown` at an honest validator, which the checker reported as P6. The API now treats the id as untracked, like a permanent id of an unmigrated member, so it is `indeterminate` in and after its range. The attesters do not apply this rule, so a faulty validator can still gather the id's absence.
+A model tester's run on real processes found that the fix covered only admission: a lookup of such an id was `unknown` at an honest validator, which the checker reported as P6, and after its range a quorum attested that the whole id had expired. The API now treats the id as untracked, like a permanent id of an unmigrated member, so it is `indeterminate` in and after its range. Attesters refuse the absence of the whole id by the same rule, so a faulty validator cannot gather it from those that have the record.

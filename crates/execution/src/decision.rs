@@ -7,7 +7,7 @@ use delmora_types::mutation::WindowMutation;
 use delmora_types::settlement::CapCheck;
 use delmora_types::{
     ChainState, Fingerprints, IdKind, IdRules, IdentityState, IndexEntry, Marker, MemberId,
-    Outcome, TransferKey, TransferRef,
+    Outcome, TransferRef,
 };
 
 use crate::legacy;
@@ -116,29 +116,14 @@ pub fn decide_transfer(
     })
 }
 
-/// Returns whether an earlier protocol version may have paid the dated id `key`, and the index have
-/// forgotten that. Such an id is at most its member's time in `post_dated_times_ms`.
-pub fn may_be_post_dated_id(
-    state: &ChainState,
-    key: TransferKey,
-    post_dated_times_ms: &BTreeMap<MemberId, u64>,
-) -> bool {
-    (post_dated_times_ms.get(&key.debtor_member)).is_some_and(|latest_ms| {
-        key.get_time_ms()
-            .is_some_and(|time_ms| time_ms <= *latest_ms)
-            && (state.get_identity())
-                .is_some_and(|identity| !identity.get_member(key.debtor_member).is_migrated)
-    })
-}
-
-/// Returns whether a block could apply `transfer` although its id [may be paid](may_be_post_dated_id).
-/// Not every validator has `post_dated_times_ms`, so only admission can apply this rule.
+/// Returns whether a block could apply `transfer` although an earlier protocol version may have paid its
+/// dated id. Not every validator has `post_dated_times_ms`, so only admission can apply this rule.
 pub fn may_repeat_post_dated_id(
     state: &ChainState,
     transfer: TransferRef<'_>,
     post_dated_times_ms: &BTreeMap<MemberId, u64>,
 ) -> bool {
-    may_be_post_dated_id(state, transfer.get_key(), post_dated_times_ms)
+    (state.get_absence_rules()).is_some_and(|rules| rules.may_be_post_dated(&transfer.get_key(), post_dated_times_ms))
     // The imports of the migration have dated ids themselves.
             && !matches!(transfer.get_marker(), Some(Marker::Import(_)))
 }

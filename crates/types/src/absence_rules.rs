@@ -2,6 +2,8 @@
 //!
 //! The API and the validators that attest its claims both follow these rules.
 
+use std::collections::BTreeMap;
+
 use crate::mutation::WindowMutation;
 use crate::{AbsenceClaim, HistoryQuery, IdKind, IdentityState, IndexEntry, MemberId, TransferKey};
 
@@ -69,6 +71,20 @@ impl<'a> AbsenceRules<'a> {
             || range_start_ms > self.switch_ms
             || self.is_migrated(key)
             || WindowMutation::AttestUnmigratedId.is_enabled()
+    }
+
+    /// Returns whether an earlier version may have paid the dated id `key` so long before its range that
+    /// the index has forgotten it. Such an id is at most its member's time in `post_dated_times_ms`.
+    pub fn may_be_post_dated(
+        &self,
+        key: &TransferKey,
+        post_dated_times_ms: &BTreeMap<MemberId, u64>,
+    ) -> bool {
+        (post_dated_times_ms.get(&key.debtor_member)).is_some_and(|latest_ms| {
+            key.get_time_ms()
+                .is_some_and(|time_ms| time_ms <= *latest_ms)
+                && !self.is_migrated(key)
+        })
     }
 
     /// Returns whether the member of `key` has imported its earlier ids.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use delmora_execution::may_be_post_dated_id;
 use delmora_types::{AbsenceClaim, AbsenceRules, ChainState, HistoryQuery, IndexEntry};
 use tokio::time::Instant;
 
@@ -129,7 +128,7 @@ pub(super) async fn find_id_states(
         .expect("the protocol version never decreases");
     let post_dated_times_ms = state.reader.get_post_dated_times_ms();
     let plan_claim = |(claim, entry): (&AbsenceClaim, _)| {
-        let is_post_dated = may_be_post_dated_id(&tip, claim.key, &post_dated_times_ms);
+        let is_post_dated = rules.may_be_post_dated(&claim.key, &post_dated_times_ms);
         Plan::new(rules, claim, entry, is_post_dated)
     };
     let plans = Vec::from_iter(claims.iter().zip(entries).map(plan_claim));

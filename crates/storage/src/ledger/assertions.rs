@@ -66,6 +66,13 @@ impl LedgerReader {
     /// In version 4 a use of the id refutes every claim, unless it follows the claimed attempt: a
     /// renewal can take effect while the absence is being attested.
     fn check_unused_ids(&self, rules: AbsenceRules<'_>, claims: &[AbsenceClaim]) -> Result<bool> {
+        let post_dated_times_ms = self.get_post_dated_times_ms();
+        if claims.iter().any(|claim| {
+            claim.expires_at_ms == AbsenceClaim::WHOLE_ID
+                && rules.may_be_post_dated(&claim.key, &post_dated_times_ms)
+        }) {
+            return Ok(false);
+        }
         let checks = claims.iter().map(|claim| rules.plan_check(claim));
         let Some(checks) = checks.collect::<Option<Vec<_>>>() else {
             return Ok(false);

@@ -14,6 +14,7 @@ mod index;
 mod ledger;
 mod ledger_faults;
 mod permanent_log;
+mod post_dated_ids;
 mod proxy;
 mod read_errors;
 mod s3;
