@@ -29,10 +29,14 @@ other amounts (2%), replays, lookups and racing cancels; a tenth of the expired 
 | Mixed faults, caps | 67584c88 | 4 | Blocks of 100 kB | 282,934 | 24,960 | 114 |
 | `fault_schedule.py full` | 67584c88 | 10 | Its own | 135,898 | | |
 | Expiries, caps | 67584c88 | 4 | Blocks of 40 kB, so that most transfers expire | 51,878 | 303,997 | 872 |
+| 6,000 large transfers a second, caps | 20b8c125 | 4 | Three halts, kills, an empty disk; 81 blocks of 3 to 16 MB | 221,729 | 1,890 | 22 |
+| Upgrade | 20b8c125 and 0.4.0 | 4 | Below | 287,549 | 931 | |
+| Mixed faults, caps | 7af909fd | 5 | Blocks of 100 kB | 277,924 | 17,212 | 175 |
+| Expiries, caps | 7af909fd | 4 | Blocks of 40 kB | 113,094 | 299,655 | 863 |
 
-The checker reported no violation. No validator exited by itself, and every submission got a definite answer.
+The checker reported one violation, in the second upgrade: the lookup of KB405 below. No validator exited by itself, and every submission got a definite answer.
 
-**The upgrade** ran under the load generator of 0.4.0, whose 224,987 transfers all finished. While two validators ran each release, one was killed, one paused, one cut off, and the chain halted.
+**The upgrade** ran under the load generator of 0.4.0, whose 225,000 transfers all finished in both runs. While two validators ran each release, one was killed, one paused, one cut off, and the chain halted.
 Two later went back to 0.4.0, after SIGTERM and after SIGKILL, and were upgraded again before the switch. With a window of 40 s, version 3 paid four UUIDv7s that were dated 160 to 215 s ahead (KB405).
 After the switch, in their range, the command gave `already_finalized` for two. For the other two, raw requests got `unmigrated` from all validators, also from one that had just replayed the chain onto an empty disk.
 
@@ -40,9 +44,10 @@ After the switch, in their range, the command gave `already_finalized` for two. 
 
 | Finding | Cause | State |
 |---|---|---|
-| After a rollback, 0.4.0 served a complete response with 13 of a statement's 1,115 transfers | It read the statement index's new negated `count` as an empty run, and stopped at the bytes after it. Only the proof showed that | Fixed in 27ec8652, which restores the format. The upgrade test reads no statement after its rollback |
-| `devnet --max-block-bytes` had no effect | The flag is shared with `bench`, and `devnet` did not read it | Reported. The second to sixth runs therefore had blocks of 2 MB |
-| Against validators without flow headers, a saturated bank resubmits without the former bound | The retry budget is gone; see the tests below | Reported |
+| After a rollback, 0.4.0 served a complete response with 13 of a statement's 1,115 transfers | It read the statement index's new negated `count` as an empty run, and stopped at the bytes after it. Only the proof showed that | Fixed in 27ec8652, which restores the format; the statements then agreed, also under load. The upgrade test reads no statement after its rollback |
+| After the switch, a lookup of a post-dated UUIDv7 that version 3 had paid was `unknown`, and after its range `expired` with a quorum's absence of the whole id | The fix of KB405 covered only admission. The checker samples lookups, and missed it in the first upgrade | Fixed in 8128a8e8: the same requests then gave `finalized` or `indeterminate`. 4f69639a adds the rule to the attesters |
+| `devnet --max-block-bytes` had no effect | The flag is shared with `bench`, and `devnet` did not read it | Fixed in 88a760da. The second to sixth runs therefore had blocks of 2 MB |
+| Against validators without flow headers, a saturated bank resubmits without the former bound | The retry budget is gone; see the tests below | Open, as KB412 |
 | Live leaders are skipped under packet loss together with CPU limits | Not traced; see below | Reported |
 
 The script's other reports were no violations:
@@ -72,7 +77,7 @@ No link was closed in any of them. In the last row no validator was found silent
 |---|---|
 | `cpu_percent` for `slowdown` | As strict for throughput, and its stops are five times longer. It is milder for a message to an idle validator, as its journal entry says |
 | The mutation tests of `identity` and `deduplication_window` | As strict: the same mutations and assertions, with added steps that provoke their cases |
-| `failovers_past_saturation_resubmit_a_bounded_share` | **Weaker.** Its validators now send flow headers. In its old set-up, which is that of 0.4.0, it resubmits 13,082 transfers against its limit of 1,080 (9026c0ba). All other failover tests that are not about the headers pass in both |
+| `failovers_past_saturation_resubmit_a_bounded_share` | **Weaker.** Its validators now send flow headers. In its old set-up, which is that of 0.4.0, it resubmits 13,082 transfers against its limit of 1,080 (9026c0ba). That set-up is now KB412's expected failure. All other failover tests that are not about the headers pass in both |
 | The client's other overload tests | As strict: two are renamed, and two keep their old set-up |
 | `a_bank_neither_moves_nor_resends_while_its_saturated_validator_shows_progress` | Narrower than its first version, of the same day: it needs a slow chain, and allows four resubmissions |
 | The API's tests of the deadline estimate | Their mechanism is gone. The window's tests cover full blocks, a bounded queue, a halt, a load that the chain carries, and other members |
@@ -82,8 +87,11 @@ No link was closed in any of them. In the last row no validator was found silent
 | `directory_client_fsyncs_its_uploads` | Replaced by a power loss that fails without either fsync, which is stricter. The simulated backend has its own copy of the call sequence, so it does not check the real backend's order of sync and rename |
 | `/livez` in `certificates.rs` and `test_access.py` | As strict for the new rule: 403 without a certificate, no reason in `/readyz`, and the same alerts for foreign and expired certificates |
 | `forged_history_is_rejected_if_the_first_source_is_random`, `caps_and_refused_ids_survive_a_state_sync` | As strict: still twelve recoveries that meet a forgery, and a delay that forces the state sync |
-| `known_misses.tsv` at 20b8c125 | **Loosened:** two new rows of `unavailable-block` (1,734 and 1,752 ms against 1,500), `reconfiguration` 627 to 656, `max-faults` 932 to 957, and five other figures by up to 1.3%. `slow-disks` and `healthy`'s p50 are new, under new or lower limits. Four rows are gone, and `saturation`, `uneven` and `bench-sync` are better |
+| `types/tests/leaders.rs` | As strict for version 3. **Weaker for version 4, by design:** a backup's timestamp now decides whether the leader before it is passed over, so a Byzantine backup chooses that bit. It affects only latency |
+| `l4_one_timeout_is_joined_only_if_another_validator_is_down`, `l6_a_view_that_fails_while_the_chain_is_behind_makes_its_leader_a_suspect` | As strict: the first still requires exact counts, and none without a failure; the second changes only its set-up |
+| The draw of removed validators in the simulator's `operators.rs` | Easier, and right: the reference setting and the promise of failover both assume that each bank keeps a live validator |
+| `known_misses.tsv` at 7af909fd | **Loosened.** New: `unavailable-block` twice (1,728 and 1,655 ms against 1,500), the maximum of `max-faults` (1,307), `slow-disks` and `healthy`'s p50. Worse: `reconfiguration` 627 to 663, `uneven` 704 to 728, and five figures by up to 1.2%. The other rows are better or gone |
 
 ## Not covered
 
-Byzantine validators, more than ten validators, power loss, S3, wrong clocks, blocks above 5.5 MB, and a rollback after statement files have moved to the cold store.
+Byzantine validators, more than ten validators, power loss, S3, wrong clocks, blocks above 16 MB, and a rollback after statement files have moved to the cold store.
