@@ -41,3 +41,8 @@ For 0.4.0 the scenario files lost `cores_per_validator` and `memory_limit_mib`, 
 | `ledger` | 0.64 | 0.53 | 900 | 1,000 |
 
   The additional switches are probably the heartbeats, whose interval of 100 ms missed three of ten onsets. The profile is flat: Ed25519 has 21%, and no symbol over 4%. [replica-cost.md](replica-cost.md) has the remedies that were tried.
+
+## Other checks
+
+- `simulate campaign --first-seed 2700000 --seed-count 10000` on 49970d51, after the last change to voting: no seed failed.
+- `flood::valid_floods_are_limited_and_stall_nobody` failed once, with `the chain is behind`, while other builds shared its cores. It passed in nine runs on two cores each. The cause is unknown, and the test is unchanged.

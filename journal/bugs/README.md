@@ -12,7 +12,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB14](kb14-lookup-of-old-receipts.md) | Slow disks: lookups fail, backlogs clear late | Partly fixed | 4 MiB of cache | Lookups are fixed. A longer wait for the previous proposal cleared no backlog, nor did [more credit](../mempool.md) |
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Partly fixed | 6 to 9% of the goodput | Windows, and a [credit that follows the CPU](../mempool.md). Small banks still wait over 3 s |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
-| [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Open | | A bound on the indexing of copies |
+| [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Open | | A bound on the indexing of copies. The archive reads for resends are the next cause |
 | [KB412](kb412-resubmissions-without-a-window.md) | Resubmissions to saturated validators of 0.4.0 | Open | | No attempt |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 
@@ -26,7 +26,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB2](kb2-floods-starve-banks.md) | Floods starved honest banks | Fixed † | Small banks' p99 in `saturation` is 7.2 s instead of 4.0; new known misses; more resubmissions |
 | [KB3](kb3-listed-validators-clear-an-id.md) | Two validators' statuses cleared an id | Fixed | With at most `f` listed, 200,000 rows take 22.2 s instead of 14.5 |
 | [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Fixed in version 4; see KB405 | [That of version 4](../version-4-cost.md) |
-| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Fixed † | Such a member migrates before its next dated id |
+| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Partly fixed: open after a state sync | Such a member migrates before its next dated id |
 | [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Fixed in version 4 | That of KB4; a recurring reference needs its period |
 | [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Fixed in version 4 † | One marker for each batch |
 | [KB7](kb7-repeat-without-id.md) | A repeat without `--id` paid twice | Fixed | `--config` needs `--id` |

@@ -1,6 +1,6 @@
 # KB405: a post-dated UUIDv7 of version 3 is paid again before its member migrates
 
-Found by a model in the design of version 4. Fixed at admission; the remainder is a limit.
+Found by a model in the design of version 4. Fixed for validators that executed the slot. **Open after a state sync;** see the last section.
 
 **Cause.** Version 3 ignores a UUIDv7's time, and forgets the id a window after its use. If that time lies after the switch, version 4 sees a dated id in its range without an entry.
 
@@ -34,3 +34,11 @@ A second tester had such an id renewed after its range, on the validators' absen
 ## Lookups
 
 A model tester's run on real processes found that the fix covered only admission: a lookup of such an id was `unknown` at an honest validator, which the checker reported as P6, and after its range a quorum attested that the whole id had expired. The API now treats the id as untracked, like a permanent id of an unmigrated member, so it is `indeterminate` in and after its range. Attesters refuse the absence of the whole id by the same rule, so a faulty validator cannot gather it from those that have the record.
+
+## After a state sync
+
+The remainder was first filed as a limit, which was wrong for one of its cases. A model tester then paid such an id twice with only honest validators, in one of three runs: a validator that was wiped after the switch
+had state-synced, lacked the record, and admitted what two others had refused. That validator can know that it skipped slots of version 3. Neither remedy is built:
+
+- It refuses the dated ids of unmigrated members with `overloaded` while it lacks the record. Their banks then move, but stall once all their validators have been replaced.
+- It takes the record from a quorum of peers with the state, as the highest time for each member. A faulty peer can then only force a member to migrate, and a validator without the record must say so.

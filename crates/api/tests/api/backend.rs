@@ -47,6 +47,8 @@ pub struct Ledger {
     pub held: Vec<(Transfer, Run)>,
     /// Whether the index answers `find_cached_entries`.
     pub is_index_cached: bool,
+    /// As after a state sync, which transfers no record of post-dated ids.
+    pub has_skipped_version_3: bool,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub records: Vec<GovernanceRecord>,
@@ -144,7 +146,10 @@ impl ChainReader for MemoryBackend {
     }
 
     fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        self.executor.lock().get_post_dated_times_ms()
+        match self.ledger.lock().has_skipped_version_3 {
+            true => BTreeMap::new(),
+            false => self.executor.lock().get_post_dated_times_ms(),
+        }
     }
 
     fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {

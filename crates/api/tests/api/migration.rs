@@ -123,6 +123,21 @@ async fn a_post_dated_id_of_version_3_is_refused_until_its_member_has_migrated()
     assert_eq!((result.status, result.slot), (Finalized, Some(Slot(1))));
 }
 
+/// An open bug: `journal/bugs/kb405-post-dated-uuid-across-the-switch.md`.
+#[tokio::test]
+#[should_panic = "the paid id was admitted"]
+async fn a_post_dated_id_of_version_3_is_refused_after_a_state_sync() {
+    let fixture = Fixture::start_version_3().await;
+    let id = build_uuid_v7(synchronize_clock(&fixture) + 3 * WINDOW_MS, 1);
+    let paid = sign_attempt(&fixture, id, 9000);
+    assert_eq!(finalize_next(&fixture, &[&paid], 0), [Outcome::Applied]);
+    switch_version(&fixture);
+    advance_time(&fixture, 3 * WINDOW_MS);
+    fixture.backend.ledger.lock().has_skipped_version_3 = true;
+    let results = (fixture.submit_now(&[sign_attempt(&fixture, id, 100_000)])).await;
+    assert_ne!(results[0].status, Pending, "the paid id was admitted");
+}
+
 #[tokio::test]
 async fn a_post_dated_id_of_version_3_is_never_reported_as_unused() {
     let fixture = Fixture::start_version_3().await;
