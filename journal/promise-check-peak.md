@@ -33,12 +33,15 @@ other amounts (2%), replays, lookups and racing cancels; a tenth of the expired 
 | Upgrade | 20b8c125 and 0.4.0 | 4 | Below | 287,549 | 931 | |
 | Mixed faults, caps | 7af909fd | 5 | Blocks of 100 kB | 277,924 | 17,212 | 175 |
 | Expiries, caps | 7af909fd | 4 | Blocks of 40 kB | 113,094 | 299,655 | 863 |
+| Upgrade | cffc83f4 and 0.4.0 | 4 | Below | 288,456 | 978 | |
+| Mixed faults, caps | 4f69639a | 5 | Blocks of 100 kB | 318,295 | 17,688 | 183 |
+| Expiries, caps | 4f69639a | 4 | Blocks of 40 kB | 97,789 | 314,326 | 695 |
 
-The checker reported one violation, in the second upgrade: the lookup of KB405 below. No validator exited by itself, and every submission got a definite answer.
+The checker reported two violations, both of KB405: a lookup in the second upgrade, and a second payment in the third. No validator exited by itself, and every submission got a definite answer.
 
-**The upgrade** ran under the load generator of 0.4.0, whose 225,000 transfers all finished in both runs. While two validators ran each release, one was killed, one paused, one cut off, and the chain halted.
+**The upgrade** ran under the load generator of 0.4.0, whose 225,000 transfers all finished in the first two runs; the third was not counted. While two validators ran each release, one was killed, one paused, one cut off, and the chain halted.
 Two later went back to 0.4.0, after SIGTERM and after SIGKILL, and were upgraded again before the switch. With a window of 40 s, version 3 paid four UUIDv7s that were dated 160 to 215 s ahead (KB405).
-After the switch, in their range, the command gave `already_finalized` for two. For the other two, raw requests got `unmigrated` from all validators, also from one that had just replayed the chain onto an empty disk.
+After the switch, in their range, the command gave `already_finalized` for two. For the other two, raw requests got `unmigrated` from all validators, except once from the validator whose disk had been emptied 8 s earlier.
 
 ## Findings
 
@@ -46,6 +49,7 @@ After the switch, in their range, the command gave `already_finalized` for two. 
 |---|---|---|
 | After a rollback, 0.4.0 served a complete response with 13 of a statement's 1,115 transfers | It read the statement index's new negated `count` as an empty run, and stopped at the bytes after it. Only the proof showed that | Fixed in 27ec8652, which restores the format; the statements then agreed, also under load. The upgrade test reads no statement after its rollback |
 | After the switch, a lookup of a post-dated UUIDv7 that version 3 had paid was `unknown`, and after its range `expired` with a quorum's absence of the whole id | The fix of KB405 covered only admission. The checker samples lookups, and missed it in the first upgrade | Fixed in 8128a8e8: the same requests then gave `finalized` or `indeterminate`. 4f69639a adds the rule to the attesters |
+| An honest validator admitted such an id again, so that slots 6 and 907 both paid it | It had skipped slot 6 by a state sync after a lost disk, and lacked the record of post-dated ids. Why it refused the id in the other two runs was not traced | Open, as KB405 |
 | `devnet --max-block-bytes` had no effect | The flag is shared with `bench`, and `devnet` did not read it | Fixed in 88a760da. The second to sixth runs therefore had blocks of 2 MB |
 | Against validators without flow headers, a saturated bank resubmits without the former bound | The retry budget is gone; see the tests below | Open, as KB412 |
 | Live leaders are skipped under packet loss together with CPU limits | Not traced; see below | Reported |
