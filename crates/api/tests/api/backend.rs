@@ -47,8 +47,6 @@ pub struct Ledger {
     pub held: Vec<(Transfer, Run)>,
     /// Whether the index answers `find_cached_entries`.
     pub is_index_cached: bool,
-    /// As after a state sync, which transfers no record of post-dated ids.
-    pub has_skipped_version_3: bool,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub records: Vec<GovernanceRecord>,
@@ -86,6 +84,8 @@ pub struct MemoryBackend {
     /// Reads of `cold_slots` and of the history wait while a test holds the write lock.
     pub cold_store_lock: RwLock<()>,
     pub block_read_count: AtomicUsize,
+    /// As after a state sync, which transfers no record of post-dated ids. Metrics read it under the lock of `ledger`.
+    pub has_skipped_version_3: Mutex<bool>,
 }
 
 impl MemoryBackend {
@@ -113,6 +113,7 @@ impl MemoryBackend {
             archive_lock: RwLock::default(),
             cold_store_lock: RwLock::default(),
             block_read_count: AtomicUsize::new(0),
+            has_skipped_version_3: Mutex::new(false),
         }
     }
 }
@@ -146,7 +147,7 @@ impl ChainReader for MemoryBackend {
     }
 
     fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        match self.ledger.lock().has_skipped_version_3 {
+        match *self.has_skipped_version_3.lock() {
             true => BTreeMap::new(),
             false => self.executor.lock().get_post_dated_times_ms(),
         }

@@ -133,7 +133,7 @@ async fn a_post_dated_id_of_version_3_is_refused_after_a_state_sync() {
     assert_eq!(finalize_next(&fixture, &[&paid], 0), [Outcome::Applied]);
     switch_version(&fixture);
     advance_time(&fixture, 3 * WINDOW_MS);
-    fixture.backend.ledger.lock().has_skipped_version_3 = true;
+    *fixture.backend.has_skipped_version_3.lock() = true;
     let results = (fixture.submit_now(&[sign_attempt(&fixture, id, 100_000)])).await;
     assert_ne!(results[0].status, Pending, "the paid id was admitted");
 }
