@@ -10,6 +10,7 @@ readonly VALIDATOR_SETUP_MS=3000 BANK_SETUP_MS=2000
 # The least time before the load in which a machine can still join a run.
 readonly MIN_SETUP_MS=1000
 readonly STOP_TIMEOUT_MS=1000
+readonly USAGE_COLUMNS='time_ms busy_ticks idle_ticks steal_ticks sent_bytes received_bytes retransmitted_segments disk_busy_ms read_bytes written_bytes'
 
 fail() {
   echo "run-schedule.sh: $*" >&2
@@ -120,7 +121,33 @@ measure_cpu() {
     'NR == FNR { initial[$1] = $2; next } { printf "%s %.3f\n", $1, ($2 - initial[$1]) / core_ticks }' <(echo "$initial_ticks") -
 }
 
-# Stops the run's processes, keeps the start and end of each validator's log, and deletes its data.
+# Prints the validator's metrics at the end of the load, or nothing if it does not answer.
+scrape_metrics() {
+  local network=$work_directory/network url
+  url=$(grep -o 'https://[^"]*' "$network/addresses.json" | sed -n "$((validator + 1))p")
+  sleep_until $((load_start_ms + $(list_plan_values warmup_ms) + $(list_plan_values duration_ms)))
+  curl --silent --max-time 1 --noproxy '*' --cacert "$network/tls/ca.pem" --cert "$network/tls/client.pem" --key "$network/tls/client-key.pem" \
+    "${url%/}/metrics" | grep -v '^#' || true
+}
+
+# Prints the machine's cumulative counters each second from the load's start, with the columns of `USAGE_COLUMNS`.
+# The bytes of the network are those of the busiest interface, so that a tunnel is not counted twice.
+sample_machine() {
+  local time_ms
+  echo "$USAGE_COLUMNS"
+  for ((time_ms = load_start_ms; time_ms <= drain_end_ms; time_ms += 1000)); do
+    sleep_until "$time_ms"
+    awk -v time_ms="$(get_time_ms)" '
+      $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; idle = $5 + $6; steal = $9 }
+      FILENAME ~ /diskstats/ && $3 ~ /^([sv]d[a-z]+|nvme[0-9]+n[0-9]+)$/ { read += $6 * 512; written += $10 * 512; if ($13 > disk) disk = $13 }
+      FILENAME ~ /net.dev/ && $1 ~ /:$/ && $1 != "lo:" && $10 > sent { received = $2; sent = $10 }
+      $1 == "Tcp:" && $2 ~ /^[0-9]/ { retransmitted = $13 }
+      END { printf "%s %d %d %d %.0f %.0f %d %d %.0f %.0f\n", time_ms, busy, idle, steal, sent, received, retransmitted, disk, read, written }
+    ' /proc/stat /proc/diskstats /proc/net/dev /proc/net/snmp
+  done
+}
+
+# Stops the run's processes, keeps the validator's slot traces and the start and end of its log, and deletes its data.
 clean_up_run() {
   local log
   set +e
@@ -130,6 +157,7 @@ clean_up_run() {
     [[ -f $log ]] || continue
     { head -n 200 "$log"; tail -n +201 "$log" | tail -n 300; } | gzip >"$run_directory/$(basename "${log%/*}").log.gz"
   done
+  [[ -z $validator ]] || gzip <"$work_directory/data/validator-$validator/slot-traces" >"$run_directory/$role.traces.gz"
   rm -rf "$work_directory" &
 }
 
@@ -159,6 +187,8 @@ perform_run() {
     cores=$(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }' | tail -n "$core_count" | paste -sd,)
     command=(taskset -c "$cores" "$harness" testbed run --validator "$validator")
     [[ $harness == "$binary" ]] || command+=(--executable "$binary")
+    (trap stop_jobs EXIT; scrape_metrics | gzip >"$run_directory/$role.metrics.gz") &
+    pids+=($!)
   else
     command=("$harness" load --region "$region" --shard "$shard" "${load_flags[@]}")
   fi
@@ -169,6 +199,8 @@ perform_run() {
     pids+=($!)
   done < <(list_plan_values drop)
   (trap stop_jobs EXIT; measure_cpu >"$run_directory/$role.cpu") &
+  pids+=($!)
+  (trap stop_jobs EXIT; sample_machine >"$run_directory/$role.usage") &
   pids+=($!)
   timeout --foreground --preserve-status --kill-after $((STOP_TIMEOUT_MS / 1000)) "$(get_seconds_until "$end_ms")" \
     env "${environment[@]}" "${command[@]}" --dir "$work_directory/network" --scenario "$scenario" \
