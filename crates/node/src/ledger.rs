@@ -16,7 +16,7 @@ use delmora_types::clock::get_unix_time;
 use crate::Error;
 use crate::disk_health::Stopped;
 use crate::inbox::{Command, Inbox};
-use crate::state::{SharedState, Tip};
+use crate::node_state::{NodeState, Tip};
 use crate::threads::Threads;
 
 /// Without new blocks, the archive's progress is reported this often.
@@ -29,7 +29,7 @@ pub(crate) fn start_ledger(
     threads: &mut Threads,
     ledger: Ledger,
     api: &Api,
-    state: &Arc<SharedState>,
+    state: &Arc<NodeState>,
     inbox: &Inbox,
 ) -> Result<Sender<LedgerTask>, Error> {
     let (sender, receiver) = mpsc::channel();
@@ -53,7 +53,7 @@ pub(crate) fn start_ledger(
 struct LedgerWorker {
     ledger: Ledger,
     api: Api,
-    state: Arc<SharedState>,
+    state: Arc<NodeState>,
     inbox: Inbox,
     finalizer: Finalizer,
 }

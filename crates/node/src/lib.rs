@@ -28,6 +28,7 @@ mod ledger;
 mod log_queue;
 mod memory;
 mod metrics;
+mod node_state;
 mod operator_request;
 mod outgoing;
 mod prefetcher;

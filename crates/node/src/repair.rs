@@ -14,7 +14,7 @@ use delmora_storage::{IoPriority, LedgerReader};
 use crate::Error;
 use crate::inbox::Inbox;
 use crate::log_throttle::LogThrottle;
-use crate::state::SharedState;
+use crate::node_state::NodeState;
 use crate::threads::Threads;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -25,7 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Reports the current gaps and starts the thread, which exits when the sender is dropped.
 pub(crate) fn start_repair(
     threads: &mut Threads,
-    state: Arc<SharedState>,
+    state: Arc<NodeState>,
     inbox: Inbox,
 ) -> Result<Sender<Restoration>, Error> {
     let ((sender, receiver), reader) = (mpsc::channel(), state.reader.clone());

@@ -1,24 +1,18 @@
 //! What the runtime's threads publish for each other, for the API and for the metrics.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
-use delmora_core::{
-    Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report, StopReason,
-};
+use delmora_core::{Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report};
 use delmora_storage::LedgerReader;
-use delmora_types::{ChainLink, Genesis, Slot, ValidatorIndex};
+use delmora_types::{ChainLink, Genesis, ValidatorIndex};
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
-use tokio::sync::SetOnce;
 
 use crate::disk_health::DiskHealth;
-use crate::recent_checkpoints::RecentCheckpoints;
-use crate::recorded_metrics::Metrics;
-use crate::watchdog::Watchdog;
+use crate::node_state::NodeState;
 
 /// The seals that a response announces: 2 s of slots, which covers a small bank's gaps.
 const SEAL_TIME_COUNT: usize = 8;
@@ -45,38 +39,28 @@ impl CoreSnapshot {
     }
 }
 
-/// The last block that was published to the API.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Tip {
-    pub link: ChainLink,
-    /// The start of the process, until it publishes a block.
-    pub published_at: Instant,
-}
-
+/// A validator's state. It dereferences to the part that an observer has too.
 pub(crate) struct SharedState {
-    pub genesis: Genesis,
+    pub node: Arc<NodeState>,
     pub own_index: ValidatorIndex,
     /// See [`crate::Config::config_file`].
     pub config_file: PathBuf,
-    pub reader: LedgerReader,
-    pub metrics: Metrics,
     pub core: Mutex<CoreSnapshot>,
-    pub tip: Mutex<Tip>,
-    /// Held from a block's publication until the core's inbox has it, and for each submission. The core
-    /// would otherwise take a block that preceded a submission for its decision.
-    pub submission_order: Mutex<()>,
-    pub checkpoint: Mutex<RecentCheckpoints>,
     /// The peers whose consensus lane is up.
     pub connections: Mutex<BTreeSet<ValidatorIndex>>,
     pub membership: Mutex<Membership>,
-    pub stop_reason: SetOnce<StopReason>,
     /// Set once the network has started.
     pub network: OnceLock<delmora_network::Handle>,
     pub reply_credits: ReplyCredits,
     pub wal_health: Arc<DiskHealth>,
-    pub archive_health: DiskHealth,
-    pub watchdog: Watchdog,
-    is_stopping: AtomicBool,
+}
+
+impl Deref for SharedState {
+    type Target = NodeState;
+
+    fn deref(&self) -> &NodeState {
+        &self.node
+    }
 }
 
 impl SharedState {
@@ -88,32 +72,19 @@ impl SharedState {
         link: ChainLink,
         membership: Membership,
     ) -> Self {
-        let watchdog = Watchdog::default();
+        let node = Arc::new(NodeState::new(genesis, reader, link));
         Self {
             own_index,
             config_file,
-            reader,
-            metrics: Metrics::new(),
             core: Mutex::default(),
-            tip: Mutex::new(Tip {
-                link,
-                published_at: Instant::now(),
-            }),
-            submission_order: Mutex::default(),
-            checkpoint: Mutex::default(),
             reply_credits: ReplyCredits::default(),
             connections: Mutex::default(),
             membership: Mutex::new(membership),
-            stop_reason: SetOnce::new(),
             network: OnceLock::new(),
             wal_health: Arc::new(
-                DiskHealth::new("WAL").with_timer(watchdog.register_thread("wal")),
+                DiskHealth::new("WAL").with_timer(node.watchdog.register_thread("wal")),
             ),
-            archive_health: DiskHealth::new("archive")
-                .with_timer(watchdog.register_thread("ledger")),
-            watchdog,
-            is_stopping: AtomicBool::new(false),
-            genesis,
+            node,
         }
     }
 
@@ -122,31 +93,15 @@ impl SharedState {
         self.membership.lock().get_current().clone()
     }
 
-    pub fn get_finalized_slot(&self) -> Slot {
-        self.tip.lock().link.slot
-    }
-
     /// Returns why the WAL or the archive cannot be written.
     pub fn get_disk_failure(&self) -> Option<String> {
-        let wal_failure = self
-            .wal_health
-            .get_failure()
-            .map(|error| format!("WAL: {error}"));
-        let archive_failure = self
-            .archive_health
-            .get_failure()
-            .or_else(|| self.reader.get_sync_error());
-        wal_failure.or(archive_failure.map(|error| format!("archive: {error}")))
+        let wal_failure = self.wal_health.get_failure();
+        (wal_failure.map(|error| format!("WAL: {error}"))).or_else(|| self.get_archive_failure())
     }
 
-    /// Ends the waits for a failing disk and for the history budget.
+    /// Like [`NodeState::begin_shutdown`], also for the WAL.
     pub fn begin_shutdown(&self) {
-        self.is_stopping.store(true, Ordering::Relaxed);
+        self.node.begin_shutdown();
         self.wal_health.cancel_retries();
-        self.archive_health.cancel_retries();
-    }
-
-    pub fn is_stopping(&self) -> bool {
-        self.is_stopping.load(Ordering::Relaxed)
     }
 }

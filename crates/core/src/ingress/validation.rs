@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use delmora_types::{
-    AbsenceClaim, Assertion, Batch, Block, Coin, CommitCertificate, FinalizedBlock, Hash,
-    IndexUpdate, Manifest, Signature, SignatureSet, Slot, ValidatorIndex, View,
-    build_attestation_message, build_checkpoint_message, build_execution_message,
+    AbsenceClaim, Assertion, Batch, Block, Coin, CommitCertificate, FinalizedBlock, Hash, Manifest,
+    Signature, SignatureSet, Slot, ValidatorIndex, View, build_attestation_message,
+    build_checkpoint_message, build_execution_message,
 };
 
 use super::cache::SignatureCache;
@@ -259,19 +259,7 @@ impl<'a, 'b> Validator<'a, 'b> {
                 .iter()
                 .try_for_each(|block| self.check_finalized_block(block)),
             SyncPayload::State(_, tip) => self.check_finalized_block(tip),
-            SyncPayload::KeyLists(lists) => require_condition(
-                lists.iter().all(|list| {
-                    list.updates.is_empty()
-                        || IndexUpdate::compute_list_hash(&list.updates, list.salt)
-                            == list.commitment.summary.index_hash
-                }),
-                "key list does not match its index_hash",
-            ),
-            SyncPayload::PermanentRecords(records) => require_condition(
-                (records.windows(2)).all(|pair| pair[0].previous == pair[1].compute_log()),
-                "permanent records do not form a hash chain",
-            ),
-            SyncPayload::Unavailable | SyncPayload::ChainHash(_) => Ok(()),
+            _ => payload.check_hashes().map_err(Rejection::Malformed),
         }
     }
 

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{
-    CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot,
+    CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, IndexUpdate, Parameters, PermanentRecord,
+    Slot,
 };
 
 use super::KeyList;
@@ -76,8 +77,27 @@ impl SyncReply {
 }
 
 impl SyncPayload {
+    /// Checks the hashes inside key lists and between permanent records. Decoding checks those of blocks.
+    pub fn check_hashes(&self) -> Result<(), &'static str> {
+        let has_listed_hash = |list: &KeyList| {
+            list.updates.is_empty()
+                || IndexUpdate::compute_list_hash(&list.updates, list.salt)
+                    == list.commitment.summary.index_hash
+        };
+        let is_linked = |pair: &[PermanentRecord]| pair[0].previous == pair[1].compute_log();
+        match self {
+            Self::KeyLists(lists) if !lists.iter().all(has_listed_hash) => {
+                Err("key list does not match its index_hash")
+            }
+            Self::PermanentRecords(records) if !records.windows(2).all(is_linked) => {
+                Err("permanent records do not form a hash chain")
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns how many slots of `request` this supplies, or `None` if it does not answer it.
-    pub(crate) fn count_supplied_slots(&self, request: &SyncRequest) -> Option<u64> {
+    pub fn count_supplied_slots(&self, request: &SyncRequest) -> Option<u64> {
         let count_slots = |slots: Vec<Slot>| {
             let count = slots.len();
             request.iter_slots().take(count).eq(slots).then_some(count)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::state::SharedState;
+use crate::node_state::NodeState;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -36,7 +36,7 @@ impl DiskSpace {
 pub(super) fn start_disk_space_sampling(
     registry: &mut Registry,
     directory: PathBuf,
-    state: Weak<SharedState>,
+    state: Weak<NodeState>,
 ) {
     let space = DiskSpace::default();
     space.update_gauges(&directory);

@@ -24,7 +24,7 @@ pub(crate) fn build_registry(
     start_disk_space_sampling(
         &mut registry,
         state.reader.get_data_directory_path().to_owned(),
-        Arc::downgrade(state),
+        Arc::downgrade(&state.node),
     );
     registry.register_collector(Box::new(SnapshotCollector {
         state: Arc::clone(state),

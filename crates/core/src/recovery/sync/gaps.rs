@@ -1,10 +1,10 @@
 //! Assigns the stores' gaps to concurrent fills, and paces the restoration of blocks (R12).
 
 use delmora_types::size_limits::get_max_finalized_block_bytes;
-use delmora_types::{Gap, GapContent, Slot};
+use delmora_types::{FinalizedBlock, Gap, GapContent, Slot};
 
 use super::download::WindowLimits;
-use super::gap_fill::GapFill;
+use super::gap_fill::{GapFill, get_gap_rules};
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
@@ -33,6 +33,18 @@ pub fn get_max_key_list_bytes(max_block_bytes: usize) -> usize {
 pub fn get_max_block_restoration_bytes(max_block_bytes: usize) -> usize {
     let block_bytes = get_max_finalized_block_bytes(max_block_bytes);
     BLOCK_FILL_COUNT * BLOCK_WINDOW.get_max_buffered_bytes().max(block_bytes)
+}
+
+/// Returns the time after the restoration of `blocks` in which no further ones are restored.
+pub fn get_restoration_pause_ms(blocks: &[FinalizedBlock], is_catching_up: bool) -> u64 {
+    let charged_bytes: usize = (blocks.iter())
+        .map(|finalized| finalized.block.get_byte_size().max(MIN_CHARGED_BLOCK_BYTES))
+        .sum();
+    let bytes_per_ms = match is_catching_up {
+        true => CATCH_UP_BLOCK_BYTES_PER_MS,
+        false => BLOCK_BYTES_PER_MS,
+    };
+    (charged_bytes / bytes_per_ms) as u64
 }
 
 pub(crate) struct Gaps {
@@ -77,28 +89,19 @@ impl Gaps {
         let select_gaps = |is_selected: fn(GapContent) -> bool| {
             Vec::from_iter(gaps.iter().copied().filter(|gap| is_selected(gap.content)))
         };
-        let mut key_list_gaps =
-            select_gaps(|content| matches!(content, GapContent::KeyLists { .. }));
-        let logged_gaps = select_gaps(|content| content == GapContent::LoggedEntries);
-        self.missing_key_list_count = (key_list_gaps.iter().chain(&logged_gaps))
+        let is_index_content = |content| {
+            matches!(
+                content,
+                GapContent::KeyLists { .. } | GapContent::LoggedEntries
+            )
+        };
+        self.missing_key_list_count = (select_gaps(is_index_content).iter())
             .map(|gap| gap.last.0 - gap.first.0 + 1)
             .sum();
-        let last_version_1_slot = context.committee.get_last_version_1_slot();
-        for gap in key_list_gaps
-            .iter_mut()
-            .filter(|gap| gap.last > last_version_1_slot)
-        {
-            gap.first = gap.first.max(last_version_1_slot.next());
-        }
-        let (index_gaps, limits) = match (key_list_gaps.is_empty(), logged_gaps.is_empty()) {
-            (false, _) => (key_list_gaps, KEY_LIST_WINDOW),
-            (true, is_index_complete) => (
-                select_gaps(|content| content == GapContent::PermanentRecords),
-                match is_index_complete {
-                    true => BACKGROUND_RECORD_WINDOW,
-                    false => KEY_LIST_WINDOW,
-                },
-            ),
+        let index_gaps = get_gap_rules(context).select_index_gaps(gaps);
+        let limits = match self.missing_key_list_count {
+            0 => BACKGROUND_RECORD_WINDOW,
+            _ => KEY_LIST_WINDOW,
         };
         if !index_gaps.is_empty() {
             self.index_fill.download.set_limits(limits);
@@ -144,17 +147,9 @@ impl Gaps {
             .find_map(|(index, fill)| Some((index, fill.take_restoration(context, outbox)?)))?;
         self.block_fills.rotate_left(index + 1);
         if let Restoration::Blocks(blocks) = &restoration {
-            let mut charged_bytes = 0;
-            for finalized in blocks {
-                outbox.count_event(Event::BlockRepaired);
-                charged_bytes += finalized.block.get_byte_size().max(MIN_CHARGED_BLOCK_BYTES);
-            }
-            let bytes_per_ms = if is_catching_up {
-                CATCH_UP_BLOCK_BYTES_PER_MS
-            } else {
-                BLOCK_BYTES_PER_MS
-            };
-            self.next_block_restoration_ms = now_ms + (charged_bytes / bytes_per_ms) as u64;
+            (blocks.iter()).for_each(|_| outbox.count_event(Event::BlockRepaired));
+            self.next_block_restoration_ms =
+                now_ms + get_restoration_pause_ms(blocks, is_catching_up);
         }
         Some(restoration)
     }

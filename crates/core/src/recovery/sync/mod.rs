@@ -4,6 +4,7 @@
 mod chain_hash_query;
 mod download;
 mod gap_fill;
+mod gap_verifier;
 mod gaps;
 mod range_sync;
 mod reply;
@@ -14,13 +15,17 @@ mod state_sync;
 use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
 
 use self::download::Download;
+pub use self::gap_verifier::{GapRules, GapVerifier};
 use self::gaps::Gaps;
-pub use self::gaps::{get_max_block_restoration_bytes, get_max_key_list_bytes};
+pub use self::gaps::{
+    get_max_block_restoration_bytes, get_max_key_list_bytes, get_restoration_pause_ms,
+};
 use self::range_sync::RangeSync;
 pub(super) use self::range_sync::get_last_distant_slot;
 pub use self::range_sync::get_max_range_sync_bytes;
 pub use self::reply::{History, build_sync_reply, get_default_serving_rate};
 use self::state_sync::StateSync;
+pub use self::state_sync::{get_anchored_state_slot, get_max_replayed_lag, restore_state};
 use crate::VerifiedState;
 use crate::context::Context;
 use crate::data::BlockStore;

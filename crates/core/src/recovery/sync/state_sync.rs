@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock};
+use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock, Genesis, Parameters, Slot};
 
 use super::download::{Download, WindowLimits};
 use super::reply::MAX_SAVED_STATE_INTERVAL;
@@ -10,29 +10,35 @@ use super::state_confirmation::StateConfirmation;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload};
 use crate::outbox::Outbox;
-use crate::{Mutation, VerifiedState};
+use crate::{Config, Mutation, VerifiedState};
 
-/// Returns whether a state and its key lists are cheaper than executing the missing blocks.
-fn is_far_behind(context: &Context) -> bool {
-    let parameters = context.get_parameters();
-    parameters.deduplication_window_ms.is_some_and(|window_ms| {
-        let indexed_slots = window_ms / parameters.slot_interval_ms;
-        let max_lag_slots = indexed_slots
-            .min(context.config.max_replayed_slots)
-            .max(2 * parameters.window);
-        context.peers.get_honest_finalized() > context.chain.delivered + max_lag_slots
-    })
+/// Returns the lag beyond which a state and its key lists are cheaper than executing the missing
+/// blocks, or `None` under protocol version 1, which has no state sync.
+pub fn get_max_replayed_lag(parameters: &Parameters, max_replayed_slots: u64) -> Option<u64> {
+    let indexed_slots = parameters.deduplication_window_ms? / parameters.slot_interval_ms;
+    Some((indexed_slots.min(max_replayed_slots)).max(2 * parameters.window))
 }
 
-/// Returns the state if the chain hash of `tip` commits to it.
-fn restore_state(
-    context: &Context,
+/// Returns the slot to request for a state that a header through `finalized` already anchors.
+pub fn get_anchored_state_slot(parameters: &Parameters, finalized: Slot) -> Slot {
+    finalized.saturating_sub(parameters.window + MAX_SAVED_STATE_INTERVAL)
+}
+
+fn is_far_behind(context: &Context) -> bool {
+    get_max_replayed_lag(context.get_parameters(), context.config.max_replayed_slots)
+        .is_some_and(|lag| context.peers.get_honest_finalized() > context.chain.delivered + lag)
+}
+
+/// Returns the state if the chain hash of `tip` commits to it. The caller confirms that hash.
+pub fn restore_state(
+    genesis: &Genesis,
+    config: &Config,
     snapshot: &ChainSnapshot,
     tip: &FinalizedBlock,
 ) -> Option<VerifiedState> {
-    let state = ChainState::from_snapshot(&context.genesis, snapshot.clone()).ok()?;
+    let state = ChainState::from_snapshot(genesis, snapshot.clone()).ok()?;
     let result = state.check_commitment(tip.block.get_header(), &tip.get_commitment()?);
-    (result.is_ok() || context.config.is_mutated(Mutation::SkipStateCheck)).then(|| VerifiedState {
+    (result.is_ok() || config.is_mutated(Mutation::SkipStateCheck)).then(|| VerifiedState {
         state: Arc::new(state),
         tip: tip.clone(),
     })
@@ -66,9 +72,12 @@ impl StateSync {
             && is_far_behind(context);
         self.download
             .retain_pieces(|slot| is_needed && slot > context.chain.delivered);
-        let mut slot =
-            (context.peers.get_honest_finalized()).saturating_sub(context.get_parameters().window);
-        let anchored_slot = slot.saturating_sub(MAX_SAVED_STATE_INTERVAL);
+        let (parameters, finalized) = (
+            context.get_parameters(),
+            context.peers.get_honest_finalized(),
+        );
+        let mut slot = finalized.saturating_sub(parameters.window);
+        let anchored_slot = get_anchored_state_slot(parameters, finalized);
         if anchored_slot > context.chain.delivered
             && (self.confirmation.as_ref()).is_some_and(|state| state.is_stalled(context))
         {
@@ -96,7 +105,7 @@ impl StateSync {
             .get_or_insert_with(|| StateConfirmation::new(context, id, tip.link));
         let is_confirmed = confirmation.poll_result(context, outbox)?;
         let verified = is_confirmed
-            .then(|| restore_state(context, snapshot, tip))
+            .then(|| restore_state(&context.genesis, &context.config, snapshot, tip))
             .flatten();
         self.confirmation = None;
         match verified {
