@@ -8,3 +8,52 @@ Every figure of the peak is from four to seven validators on one machine, where 
 2. What do a transfer's phases take there, against the limit, and are the machines computing, sending, on disk or waiting?
 3. How long do banks wait when a region freezes at the peak, and how fast does it return?
 4. Does 1,000,000 a second collapse the network?
+
+## Method
+
+100 virtual machines of six cores in four regions with the reference round trips, a cap of 2.5 Gbit/s and 60,000-byte packets, and two machines of eight cores for each region's banks. A validator is pinned to two cores in `healthy`, and to four at the peak.
+Not all had AVX-512. They shared their hosts: the median machine lost a quarter of a core to steal and the worst 2.8, and none was replaced. The network's tunnels use the other two cores.
+`scripts/run-schedule.sh` ran each scenario once, for 15 to 40 s; `scripts/report_phases.py` prints the phases from every validator's slot traces, and the usage from the kernel's counters.
+
+**The limit** of a request is propagation alone: the wait for the slot, one hop to the leader, the proposal and two rounds of votes, which give p50 317 and p99 486 ms. The peak does not raise it:
+a slot's bytes take 28 ms (`peak-day`) or 37 ms (`peak-burst`) of a validator's link, and 1 us of CPU a transfer takes 6 or 19 ms of its four cores, and both can be spread over the slot.
+
+## The first table: commit 3a251990
+
+| | `healthy`, 15,000 a second | `peak-day`, 100,000 | `peak-burst`, 300,000 |
+|---|---|---|---|
+| **A request,** typical / slowest 1%, ms | 415 / 588 | 482 / 745 | 676 / 8,313 |
+| Times the limit of 317 / 486 | 1.3 / 1.2 | 1.5 / 1.5 | 2.1 / 17 |
+| Waits for its batch's seal, half a slot (calculated) | 125 | 125 | 125 |
+| From the seal to the slot's start, mean | 71 | 112 | 121 |
+| **Phases** of the median slot: ms from its start until half / 90% / the last of the machines had | | | |
+| the proposal | 64 / 113 / 117 | 112 / 154 / 169 | 90 / 136 / 366 |
+| the batches, and sent a prepare vote | 82 / 130 / 149 | 118 / 154 / 182 | 154 / 272 / 324 |
+| sent a commit vote | 149 / 169 / 175 | 180 / 199 / 224 | 279 / 298 / 337 |
+| the certificate | 214 / 227 / 235 | 247 / 262 / 304 | 357 / 367 / 701 |
+| executed the block | 219 / 232 / 267 | 259 / 277 / 443 | 370 / 877 / 8,526 |
+| The same in the slowest 1% of the slots | 257 / 268 / 460 | 311 / 327 / 2,014 | 949 / 2,102 / 13,816 |
+| **Long tail** of execution, from 90% to the last, median slot | 35 | 166 | 7,649 |
+| **Usage** of the median machine. Computing: cores of the validator, and its share of those that it has | 0.41, 21% | 1.2, 30% | 1.6, 40% |
+| Sending: Mbit/s, and the share of the link; the highest machine | 31, 1%; 68 | 306, 12%; 882 | 459, 18%; 863 |
+| On disk: share of the time with a request in flight; an fsync, mean ms | 4%; 5.5 | 11%; 8 | 25%; 11 |
+| Waiting: share of its cores that is idle or stolen | 79% | 70% | 60% |
+| What it waits for | Messages in flight | The same, and a proposal that is 48 ms later | The same, and batches for 64 ms after the proposal |
+| **The last machines:** slots in which they executed last, and their stolen cores | 32 of 80, 1.8 | 33 and 30 of 80, 2.8 each | 52 of 60, 2.2 |
+
+Computing, sending and the disk overlap, so their shares do not add up.
+
+**Why the last were last: slower machines, and at 300,000 more work for exactly those.** The five worst needed 126 to 245 ms for a block, against 7 to 15 on quiet machines. Once behind, a validator no longer executed ahead of the decision,
+refused batches, requested them again (14,809 times at the worst) and synced whole blocks, so its consensus thread did three times the work. No thread passed 0.62 cores. Its banks stayed with it for 8 s, which is the p99.
+The checker reported one violation, P4: that validator was 24 slots behind when the run ended.
+
+| Fault, same machines | Result | Where the time went |
+|---|---|---|
+| `max-faults`, one onset | p99 791, maximum 1,003 ms | Both targets met |
+| `peak-region-outage`, frozen for 20 s | Maximum 4,050 ms; p99 about 750 once settled | Over 1% of the first 3.5 s of transfers became final at one instant, while the p50 stayed at 600. After the return, maxima of 2,000 to 2,400 |
+| Its return | At the tip after 22.5 s; the link needs 2.6 | Waiting: 80,000 to 95,000 requests for single batches at each returning validator, with no thread over 0.2 cores |
+| `peak-overload` | Goodput 135,000 in the surge, no recovery in 24 s, 4.6 million unfinished | Waiting: slots began 4 s late behind execution, with 314,000 requests for batches and 29 million resent transfers. No thread passed 0.5 cores |
+
+The overload's 14 violations were 13 validators that were behind at the end (P4) and ten slots that nobody audited for that reason.
+
+**So** no machine was busy. At 15,000 and 100,000 the machines wait for each other, and beyond that the tail decides: the remedies must change how batches are spread, what a laggard does and when its banks leave.

@@ -10,7 +10,7 @@ readonly VALIDATOR_SETUP_MS=3000 BANK_SETUP_MS=2000
 # The least time before the load in which a machine can still join a run.
 readonly MIN_SETUP_MS=1000
 readonly STOP_TIMEOUT_MS=1000
-readonly USAGE_COLUMNS='time_ms busy_ticks idle_ticks steal_ticks sent_bytes received_bytes retransmitted_segments disk_busy_ms read_bytes written_bytes'
+readonly USAGE_COLUMNS='time_ms busy_ticks idle_ticks steal_ticks sent_bytes retransmitted_segments disk_busy_ms read_bytes written_bytes'
 
 fail() {
   echo "run-schedule.sh: $*" >&2
@@ -131,7 +131,7 @@ scrape_metrics() {
 }
 
 # Prints the machine's cumulative counters each second from the load's start, with the columns of `USAGE_COLUMNS`.
-# The bytes of the network are those of the busiest interface, so that a tunnel is not counted twice.
+# The sent bytes are those of the busiest interface, so that a tunnel is not counted twice.
 sample_machine() {
   local time_ms
   echo "$USAGE_COLUMNS"
@@ -140,9 +140,9 @@ sample_machine() {
     awk -v time_ms="$(get_time_ms)" '
       $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; idle = $5 + $6; steal = $9 }
       FILENAME ~ /diskstats/ && $3 ~ /^([sv]d[a-z]+|nvme[0-9]+n[0-9]+)$/ { read += $6 * 512; written += $10 * 512; if ($13 > disk) disk = $13 }
-      FILENAME ~ /net.dev/ && $1 ~ /:$/ && $1 != "lo:" && $10 > sent { received = $2; sent = $10 }
+      FILENAME ~ /net.dev/ && $1 ~ /:$/ && $1 != "lo:" && $10 > sent { sent = $10 }
       $1 == "Tcp:" && $2 ~ /^[0-9]/ { retransmitted = $13 }
-      END { printf "%s %d %d %d %.0f %.0f %d %d %.0f %.0f\n", time_ms, busy, idle, steal, sent, received, retransmitted, disk, read, written }
+      END { printf "%s %d %d %d %.0f %d %d %.0f %.0f\n", time_ms, busy, idle, steal, sent, retransmitted, disk, read, written }
     ' /proc/stat /proc/diskstats /proc/net/dev /proc/net/snmp
   done
 }
