@@ -12,11 +12,11 @@ Every figure of the peak is from four to seven validators on one machine, where 
 ## Method
 
 100 virtual machines of six cores in four regions with the reference round trips, a cap of 2.5 Gbit/s and 60,000-byte packets, and two machines of eight cores for each region's banks. A validator is pinned to two cores in `healthy`, and to four at the peak.
-Not all had AVX-512. They shared their hosts: the median machine lost a quarter of a core to steal and the worst 2.8, and none was replaced. The network's tunnels use the other two cores.
+None had AVX-512. They shared their hosts: the median machine lost a quarter of a core to steal and the worst 2.8, and none was replaced. The network's tunnels use the other two cores.
 `scripts/run-schedule.sh` ran each scenario once, for 15 to 40 s; `scripts/report_phases.py` prints the phases from every validator's slot traces, and the usage from the kernel's counters.
 
 **The limit** of a request is propagation alone: the wait for the slot, one hop to the leader, the proposal and two rounds of votes, which give p50 317 and p99 486 ms. The peak does not raise it:
-a slot's bytes take 28 ms (`peak-day`) or 37 ms (`peak-burst`) of a validator's link, and 1 us of CPU a transfer takes 6 or 19 ms of its four cores, and both can be spread over the slot.
+a slot's bytes take 28 ms (`peak-day`) or 35 ms (`peak-burst`) of a validator's link, and 1 us of CPU a transfer takes 6 or 19 ms of its four cores, and both can be spread over the slot.
 
 ## The first table: commit 3a251990
 
