@@ -147,16 +147,21 @@ impl Connection {
 
     /// Returns the finalized slot that the validator claims, if it is ready.
     pub async fn get_finalized_slot(&self) -> Result<Slot, RequestError> {
-        Ok(self.get_flow_state(None).await?.0)
+        Ok(self.probe_status(None, false).await?.0.finalized_slot)
     }
 
-    /// Like [`Self::get_finalized_slot`], with what the validator states about itself and `member`.
-    pub async fn get_flow_state(
+    /// Returns the status of a ready validator, with its peers and health if `needs_health`, and what it
+    /// states about itself and `member`.
+    pub async fn probe_status(
         &self,
         member: Option<MemberId>,
-    ) -> Result<(Slot, FlowState), RequestError> {
-        let mut request =
-            self.build_request(Method::GET, "/v1/status?peers=false", JSON_CONTENT_TYPE);
+        needs_health: bool,
+    ) -> Result<(Status, FlowState), RequestError> {
+        let path = match needs_health {
+            true => "/v1/status",
+            false => "/v1/status?peers=false",
+        };
+        let mut request = self.build_request(Method::GET, path, JSON_CONTENT_TYPE);
         if let Some(member) = member {
             request = request.header(MEMBER_HEADER, member.0);
         }
@@ -164,7 +169,7 @@ impl Connection {
         let flow_state = parse_flow_state(response.headers());
         let status: Status = read_json(response).await?;
         match status.state {
-            ValidatorState::Ready => Ok((status.finalized_slot, flow_state)),
+            ValidatorState::Ready => Ok((status, flow_state)),
             ValidatorState::CatchingUp => Err(RequestError::Transport("catching up".into())),
         }
     }

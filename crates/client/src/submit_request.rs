@@ -52,6 +52,8 @@ pub(crate) struct VerifiedResponse {
     pub response: Response,
     /// Absent if such a response has no such headers.
     pub flow_state: Option<FlowState>,
+    /// The endpoint about which a probe has asked, if the validator does not hear it.
+    pub unheard_peer: Option<EndpointIndex>,
     /// One for each transfer of a submission.
     pub results: Vec<VerifiedResult>,
 }
@@ -111,6 +113,7 @@ pub(crate) async fn send_transfers(
     Ok(VerifiedResponse {
         response,
         flow_state,
+        unheard_peer: None,
         results,
     })
 }

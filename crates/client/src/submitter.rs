@@ -28,7 +28,7 @@ use crate::request_body::{BundleMember, RequestItem};
 use crate::slots::request_proof;
 use crate::submit_request::{VerifiedResponse, VerifiedResult, send_transfers};
 use crate::{ClientConfig, Error};
-use delmora_types::api::TransferStatus;
+use delmora_types::api::{Status, TransferStatus};
 
 /// It runs on the submitter's task.
 pub(crate) type Callback = Box<dyn FnOnce(Attempt, Result<IdState, Error>) + Send>;
@@ -367,9 +367,10 @@ impl Submitter {
 
     fn send_request(&mut self, id: RequestId, endpoint: EndpointIndex, request: Request) {
         let (pool, member) = (self.pool.clone(), self.member);
-        let convert_probe = |response, flow_state| VerifiedResponse {
+        let convert_probe = |response| VerifiedResponse {
             response,
-            flow_state,
+            flow_state: None,
+            unheard_peer: None,
             results: Vec::new(),
         };
         let task = match request {
@@ -389,19 +390,27 @@ impl Submitter {
                     )
                 })
             }
-            Request::Status => self.tasks.spawn(async move {
-                let result = pool.connections[endpoint].get_flow_state(member).await;
-                (
-                    id,
-                    result.map(|(slot, state)| convert_probe(Response::Status(slot), Some(state))),
-                )
-            }),
+            Request::Status => {
+                let silent_peer = self.failover.find_silent_peer(endpoint);
+                self.tasks.spawn(async move {
+                    let connection = &pool.connections[endpoint];
+                    let result = connection.probe_status(member, silent_peer.is_some()).await;
+                    let convert_status = |(status, flow_state): (Status, _)| {
+                        let unheard = status.health.unwrap_or_default().unresponsive;
+                        VerifiedResponse {
+                            flow_state: Some(flow_state),
+                            unheard_peer: silent_peer.filter(|peer| {
+                                unheard.contains(&pool.connections[*peer].validator)
+                            }),
+                            ..convert_probe(Response::Status(status.finalized_slot))
+                        }
+                    };
+                    (id, result.map(convert_status))
+                })
+            }
             Request::Proof(slot) => self.tasks.spawn(async move {
                 let result = request_proof(&pool, endpoint, slot).await;
-                (
-                    id,
-                    result.map(|slot| convert_probe(Response::Proof(slot), None)),
-                )
+                (id, result.map(|slot| convert_probe(Response::Proof(slot))))
             }),
         };
         tracing::trace!(
@@ -427,6 +436,9 @@ impl Submitter {
             Ok(verified) => {
                 if let Some(flow_state) = verified.flow_state {
                     (self.failover).record_flow_state(self.origin.elapsed(), id, flow_state);
+                }
+                if let Some(peer) = verified.unheard_peer {
+                    self.failover.record_unheard_peer(id, peer);
                 }
                 (Ok(verified.response), verified.results)
             }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use delmora_api::Api;
-use delmora_core::{Action, Input, Membership, Now, Output, Replica, Restoration, Role};
+use delmora_core::{Action, Event, Input, Membership, Now, Output, Replica, Restoration, Role};
 use delmora_network::{Outgoing, Peer, Topology};
 use delmora_persistence::LedgerTask;
 use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
@@ -59,6 +59,8 @@ pub(crate) struct ConsensusLoop {
     attestation_requests: HashMap<Hash, Vec<oneshot::Sender<SignatureSet>>>,
     is_ready: bool,
     next_snapshot_ms: u64,
+    /// The count of [`Event::PeerFoundSilent`] in the last snapshot.
+    silence_count: u64,
     signing_log: SigningLog,
 }
 
@@ -74,6 +76,7 @@ impl ConsensusLoop {
             attestation_requests: HashMap::new(),
             is_ready: false,
             next_snapshot_ms: 0,
+            silence_count: 0,
             signing_log: SigningLog::default(),
         }
     }
@@ -286,7 +289,11 @@ impl ConsensusLoop {
             .get_current()
             .has_validator(self.state.own_index);
         let has_become_ready = !self.is_ready && self.replica.is_ready() && is_member;
-        if now.monotonic_ms < self.next_snapshot_ms && !has_become_ready {
+        // The banks of a silent peer poll the status for this verdict.
+        let silence_count = self.replica.get_event_count(Event::PeerFoundSilent);
+        let has_found_silence =
+            mem::replace(&mut self.silence_count, silence_count) != silence_count;
+        if now.monotonic_ms < self.next_snapshot_ms && !has_become_ready && !has_found_silence {
             return;
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;

@@ -260,11 +260,18 @@ impl Endpoints {
     /// Repeats the open status request to `endpoint`, with the same timeout. If a packet was lost,
     /// the next one makes TCP retransmit it at once, where the kernel's timer can take 200 ms.
     pub fn repeat_status_request(&mut self, endpoint: EndpointIndex, outbox: &mut Outbox) {
-        let is_open =
-            |probe: &&Probe| probe.endpoint == endpoint && probe.request == Request::Status;
-        if let Some(probe) = self.probes.values().find(is_open).cloned() {
+        if let Some(probe) = self.find_status_request(endpoint).cloned() {
             self.start_probe(probe, outbox);
         }
+    }
+
+    pub fn has_open_status_request(&self, endpoint: EndpointIndex) -> bool {
+        self.find_status_request(endpoint).is_some()
+    }
+
+    fn find_status_request(&self, endpoint: EndpointIndex) -> Option<&Probe> {
+        let mut probes = self.probes.values();
+        probes.find(|probe| probe.endpoint == endpoint && probe.request == Request::Status)
     }
 
     /// Ends the probes that have timed out, and returns the endpoints that it disconnected.
@@ -301,9 +308,9 @@ impl Endpoints {
         disconnected
     }
 
-    /// Returns the endpoint of request `id` if that is an open probe.
-    pub fn find_endpoint(&self, id: RequestId) -> Option<EndpointIndex> {
-        Some(self.probes.get(&id)?.endpoint)
+    /// Returns the endpoint of request `id` and when it was sent, if that is an open probe.
+    pub fn find_probe(&self, id: RequestId) -> Option<(EndpointIndex, Time)> {
+        (self.probes.get(&id)).map(|probe| (probe.endpoint, probe.sent_at))
     }
 
     /// Records the result of request `id` if that is an open probe, and returns its endpoint.

@@ -145,8 +145,21 @@ impl Failover {
     /// Records the headers of the response to the submission or status request `id`, before [`Self::handle_response`].
     pub fn record_flow_state(&mut self, now: Time, id: RequestId, flow_state: FlowState) {
         let endpoint = self.backlog.find_endpoint(id);
-        if let Some(endpoint) = endpoint.or_else(|| self.selector.endpoints.find_endpoint(id)) {
+        if let Some(endpoint) = endpoint.or_else(|| Some(self.selector.endpoints.find_probe(id)?.0))
+        {
             self.selector.record_flow_state(now, endpoint, flow_state);
+        }
+    }
+
+    /// Returns the endpoint about which a status request to `endpoint` should ask: whether that validator hears it.
+    pub fn find_silent_peer(&self, endpoint: EndpointIndex) -> Option<EndpointIndex> {
+        (self.selector.find_silent_endpoint()).filter(|silent| *silent != endpoint)
+    }
+
+    /// Records that the validator of the status request `id` does not hear `peer`, after [`Self::record_flow_state`].
+    pub fn record_unheard_peer(&mut self, id: RequestId, peer: EndpointIndex) {
+        if let Some((witness, sent_at)) = self.selector.endpoints.find_probe(id) {
+            self.selector.record_unheard_peer(witness, sent_at, peer);
         }
     }
 
@@ -385,6 +398,8 @@ impl Failover {
             self.drain_route(|_| now);
         }
         self.backlog.proved_slot = self.selector.endpoints.proved_slot;
+        let wait = (self.get_longest_wait()).min(now.saturating_sub(self.backlog.finalized_since));
+        (self.selector).detect_slowness(wait, self.backlog.window.open_bytes, &mut self.outbox);
         loop {
             self.backlog.window.stated_bytes = self.selector.get_stated_window_bytes();
             let timeout = self.selector.get_stall_timeout();
@@ -485,11 +500,8 @@ impl Failover {
         while let Some(send_at) = self.find_send_time()
             && self.outbox.poll_timer(send_at)
         {
-            let wait =
-                (self.get_longest_wait()).min(now.saturating_sub(self.backlog.finalized_since));
-            let open_bytes = self.backlog.window.open_bytes;
             if self.backlog.is_next_transfer_new()
-                && let Some(endpoint) = (self.selector).start_canary(now, wait, open_bytes)
+                && let Some(endpoint) = self.selector.start_canary(now)
             {
                 // The active validator is not responsible for this transfer before `resend_at`.
                 let queued_at = self.backlog.find_sendable_time().unwrap_or(now);

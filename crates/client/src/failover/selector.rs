@@ -6,12 +6,14 @@
 
 mod canaries;
 mod flow_states;
+mod silence;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use delmora_types::Slot;
 
+use self::silence::Silence;
 use super::backoff::Backoff;
 use super::endpoints::Endpoints;
 use super::message::{Action, EndpointIndex, Failure, HOME, Time};
@@ -20,8 +22,7 @@ use super::ranking::EndpointSet;
 use super::timing::{
     COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, MAX_STALL_TIMEOUT,
     MIN_GRACE_PERIOD, MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY,
-    RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_silence_timeout,
-    get_transmission_time,
+    RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_transmission_time,
 };
 use super::window::Window;
 
@@ -66,8 +67,10 @@ struct Route {
     last_latency: Duration,
     /// A canary that was faster than the validator's earlier transfers.
     fast_canary: Option<Canary>,
-    /// When the first probe since `last_response_at` was sent.
-    silent_since: Option<Time>,
+    /// Since when its transfers have been late without interruption.
+    slow_since: Option<Time>,
+    /// Present while a probe is unanswered since `last_response_at`.
+    silence: Option<Silence>,
     has_late_probe: bool,
     /// Whether a request has failed. No transfer is sent until a validator answers a probe.
     is_failed: bool,
@@ -136,7 +139,7 @@ impl Selector {
     /// Returns whether a probe on this route has taken longer than any round trip between regions.
     pub fn has_late_probe(&self, now: Time) -> bool {
         self.route.has_late_probe
-            || (self.route.silent_since).is_some_and(|since| now > since + REGION_PENALTY)
+            || (self.route.silence).is_some_and(|silence| now > silence.since + REGION_PENALTY)
     }
 
     pub fn get_stall_timeout(&self) -> Duration {
@@ -213,7 +216,7 @@ impl Selector {
         if endpoint != route.endpoint {
             return false;
         }
-        (route.last_response_at, route.silent_since) = (now, None);
+        (route.last_response_at, route.silence) = (now, None);
         route.seal_times.retain(|&time| time > now);
         std::mem::take(&mut route.is_disconnected)
     }
@@ -272,7 +275,7 @@ impl Selector {
             self.move_backoff.reset_delay();
         }
         self.send_periodic_probes(waiting_since, outbox);
-        self.detect_silence(window, outbox);
+        self.detect_silence(open_bytes, outbox);
         self.detect_impairment(now);
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
         let Some((kind, replacement)) = self.poll_searches(holders, open_bytes, outbox) else {
@@ -297,18 +300,16 @@ impl Selector {
     fn send_periodic_probes(&mut self, waiting_since: Option<Time>, outbox: &mut Outbox) {
         let (route, endpoints) = (&mut self.route, &mut self.endpoints);
         let is_impaired = endpoints.states[route.endpoint].impaired_at.is_some();
-        let interval = match route.silent_since.is_some() || is_impaired {
+        let interval = match route.silence.is_some() || is_impaired {
             true => RECOVERY_PROBE_INTERVAL,
             false => IDLE_PROBE_INTERVAL,
         };
         let mut due_at = endpoints.get_probe_time(route.endpoint, interval);
-        if let Some(since) = waiting_since.filter(|_| route.silent_since.is_none()) {
+        if let Some(since) = waiting_since.filter(|_| route.silence.is_none()) {
             let quiet_until = since.max(route.last_response_at) + self.timing.get_quiet_timeout();
             due_at = (route.seal_times.iter().copied()).fold(due_at.min(quiet_until), Time::min);
         }
-        if endpoints.request_status_at(route.endpoint, due_at, outbox) {
-            route.silent_since.get_or_insert(outbox.now);
-        }
+        endpoints.request_status_at(route.endpoint, due_at, outbox);
         for &standby in &self.standbys {
             let interval = match endpoints.states[standby].answered_at {
                 Some(_) if !is_impaired => IDLE_PROBE_INTERVAL,
@@ -335,19 +336,6 @@ impl Selector {
         } else {
             self.route.searches.remove(&kind);
         }
-    }
-
-    fn detect_silence(&mut self, window: &Window, outbox: &mut Outbox) {
-        let (route, kind) = (&self.route, FailureKind::Unresponsive);
-        let response_time = self.endpoints.states[route.endpoint].get_response_time();
-        let timeout = get_silence_timeout(response_time, window.open_bytes)
-            + self.timing.get_backlog_silence() * self.is_backlogged.into();
-        let is_silent =
-            (route.silent_since).is_some_and(|since| outbox.poll_timer(since + timeout));
-        if is_silent && !route.searches.contains_key(&kind) {
-            self.endpoints.repeat_status_request(route.endpoint, outbox);
-        }
-        self.update_search(outbox.now, kind, is_silent || route.is_failed);
     }
 
     /// Returns the slot whose proof shows that the chain has advanced during the current wait.

@@ -29,6 +29,8 @@ pub(super) const AVOIDANCE_BACKOFF: Backoff =
 /// The time between canaries of one standby.
 pub(super) const CANARY_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
+/// The least time between a standby's last probe and the one before its canary.
+pub(super) const CANARY_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a home validator that delayed transfers is used again only if the active one does. One
 /// timely canary does not show that it loses no batch, and each return to one that does delays transfers.
 pub(super) const RETURN_BACKOFF: Backoff =
@@ -49,6 +51,10 @@ pub(super) const MAX_FAULT_SCORE: Duration = Duration::from_secs(12);
 pub(super) const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between probes of a validator that has failed.
 pub(super) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// After this much silence a large bank asks the standbys whether they hear its validator.
+pub(super) const WITNESS_DELAY: Duration = Duration::from_millis(100);
+/// The time between those probes of one standby.
+pub(super) const WITNESS_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// The time after an announced seal by which the batch has left the validator.
 pub(super) const SEAL_PROBE_DELAY: Duration = Duration::from_millis(15);
 /// A request that is sent this shortly before the last time for a seal may reach only the next one.
@@ -89,10 +95,9 @@ pub(crate) fn get_transmission_time(byte_count: usize) -> Duration {
     Duration::from_nanos(100 * byte_count as u64)
 }
 
-/// Returns how long a probe may be unanswered before the standbys are probed too. Probes queue behind
-/// `open_bytes`, which a false alarm would also resend.
-pub(super) fn get_silence_timeout(response_time: Duration, open_bytes: usize) -> Duration {
-    Duration::from_millis(30) + 2 * response_time + get_transmission_time(open_bytes)
+/// Returns how long a probe that queues behind no request may be unanswered before the standbys are probed too.
+pub(super) fn get_silence_timeout(response_time: Duration) -> Duration {
+    Duration::from_millis(30) + 2 * response_time
 }
 
 /// Returns the new estimate of a validator's response time: a maximum that decays towards `sample`.

@@ -4,6 +4,7 @@ mod comparison;
 mod flow_states;
 mod network;
 mod overload;
+mod silence;
 mod slow_links;
 
 use std::time::Duration;

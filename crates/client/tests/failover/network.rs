@@ -48,6 +48,8 @@ struct OpenRequest {
     /// The bytes that still wait for the uplink.
     unsent_bytes: usize,
     ends_on_impairment: bool,
+    /// The peer about which it asks, and from the response on only if that is unheard.
+    silent_peer: Option<EndpointIndex>,
     /// The headers of the response.
     flow_state: FlowState,
     /// The response, and when it reaches the bank.
@@ -61,6 +63,10 @@ pub struct Network {
     /// Whether each validator sends flow control headers, which those of release 0.4.0 do not.
     pub has_flow_states: Vec<bool>,
     pub impairments: Vec<Option<Impairment>>,
+    /// The validators that the others report as unresponsive.
+    pub unheard: Vec<EndpointIndex>,
+    /// The size of each further transfer.
+    pub transfer_bytes: usize,
     /// The time from a slot's finalization to the responses with its receipts.
     pub receipt_delay_ms: u64,
     /// The next probe of the home validator is retransmitted after 210 ms, or with the next request.
@@ -112,6 +118,8 @@ impl Network {
             is_halted: false,
             has_flow_states: vec![has_flow_states; regions.len()],
             impairments: vec![None; regions.len()],
+            unheard: Vec::new(),
+            transfer_bytes: TRANSFER_BYTES,
             receipt_delay_ms: 0,
             sealed_slots: vec![Vec::new(); regions.len()],
             loses_next_probe: false,
@@ -162,9 +170,9 @@ impl Network {
         let now = Time::from_millis(self.now_ms);
         let id = match self.validity {
             Some(validity) => {
-                (self.failover).add_expiring_transfer(now, now + validity, TRANSFER_BYTES)
+                (self.failover).add_expiring_transfer(now, now + validity, self.transfer_bytes)
             }
-            None => self.failover.add_transfer(now, TRANSFER_BYTES),
+            None => self.failover.add_transfer(now, self.transfer_bytes),
         };
         self.submission_times_ms.insert(id, self.now_ms);
         self.perform_actions();
@@ -268,6 +276,9 @@ impl Network {
                     id,
                     open.flow_state,
                 );
+                if let Some(peer) = open.silent_peer {
+                    self.failover.record_unheard_peer(id, peer);
+                }
             }
             for (_, id) in self
                 .failover
@@ -286,6 +297,8 @@ impl Network {
         if open.response.is_none() && open.arrival_ms <= self.now_ms {
             let time_ms = self.now_ms + self.one_way_ms[open.endpoint];
             open.response = self.build_response(&open).map(|result| (time_ms, result));
+            (open.silent_peer)
+                .take_if(|peer| open.response.is_some() && !self.unheard.contains(peer));
             if self.has_flow_states[open.endpoint] && open.response.is_some() {
                 open.flow_state = self.build_flow_state(open.endpoint);
             }
@@ -306,7 +319,7 @@ impl Network {
         FlowState {
             window_bytes: Some(match behavior {
                 Behavior::StatingWindow(byte_count) => byte_count,
-                _ => 4 * self.batch_capacity.min(5000) * TRANSFER_BYTES + 8000,
+                _ => 4 * self.batch_capacity.min(5000) * self.transfer_bytes + 8000,
             }),
             progress: Some(Progress {
                 finalized_slot: Slot(finalized_slot),
@@ -377,7 +390,7 @@ impl Network {
                     }
                     let unsent_bytes = match (self.uplink_bytes_per_ms, &request) {
                         (None, _) => 0,
-                        (_, Request::Submit(transfers)) => TRANSFER_BYTES * transfers.len(),
+                        (_, Request::Submit(transfers)) => self.transfer_bytes * transfers.len(),
                         _ => 1,
                     };
                     let mut arrival_ms = match unsent_bytes {
@@ -403,6 +416,7 @@ impl Network {
                             arrival_ms,
                             unsent_bytes,
                             ends_on_impairment: self.failover.needs_impairment_response(endpoint),
+                            silent_peer: self.failover.find_silent_peer(endpoint),
                             flow_state: FlowState::default(),
                             response: None,
                         },

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::{Canary, Selector};
 use crate::failover::message::{EndpointIndex, HOME, Time};
-use crate::failover::timing::{SATURATED_LATENCY_RATIO, estimate_latency};
+use crate::failover::outbox::Outbox;
+use crate::failover::timing::{CANARY_PROBE_INTERVAL, SATURATED_LATENCY_RATIO, estimate_latency};
 
 impl Selector {
     /// Returns the latency that the active validator has now: a lasting one, or that of a transfer
@@ -14,26 +15,47 @@ impl Selector {
         self.latency.min(self.route.last_latency).max(open_latency)
     }
 
-    /// Returns an endpoint that is due to get a canary: the recovered home validator, or any standby
-    /// while the active validator is late for no visible reason. That has finalized no transfer of the last `wait`.
-    pub fn start_canary(
-        &mut self,
-        now: Time,
-        wait: Duration,
-        open_bytes: usize,
-    ) -> Option<EndpointIndex> {
+    /// Records whether the active validator is late, which has finalized no transfer of the last `wait`.
+    /// What delays it may have stopped a standby too, so each is probed before its canary.
+    pub fn detect_slowness(&mut self, wait: Duration, open_bytes: usize, outbox: &mut Outbox) {
+        let now = outbox.now;
         let limit = self.timing.get_late_threshold() + self.timing.get_queueing_delay(open_bytes);
         let is_slow = self.get_current_latency(wait) > limit;
+        self.route.slow_since = is_slow.then(|| self.route.slow_since.unwrap_or(now));
+        for &standby in self.standbys.iter().filter(|_| is_slow) {
+            if self.is_canary_due(now, standby) && !self.is_standby_checked(standby) {
+                let due_at = (self.endpoints).get_probe_time(standby, CANARY_PROBE_INTERVAL);
+                self.endpoints.request_status_at(standby, due_at, outbox);
+            }
+        }
+    }
+
+    fn is_canary_due(&self, now: Time, endpoint: EndpointIndex) -> bool {
+        let state = &self.endpoints.states[endpoint];
+        state.answered_at.is_some()
+            && state.impaired_at.is_none()
+            && state.canary_backoff.ends_at <= now
+            && !self.is_chain_backlogged(now)
+    }
+
+    /// Returns whether `standby` was at the tip while the active validator is late, and since its canary is due.
+    fn is_standby_checked(&self, standby: EndpointIndex) -> bool {
+        let state = &self.endpoints.states[standby];
+        let is_checked =
+            |since: Time| state.answered_probe_at >= since.max(state.canary_backoff.ends_at);
+        state.is_current && self.route.slow_since.is_some_and(is_checked)
+    }
+
+    /// Returns an endpoint that is due to get a canary: the recovered home validator, or any standby
+    /// while the active validator is late for no visible reason.
+    pub fn start_canary(&mut self, now: Time) -> Option<EndpointIndex> {
         let home = self.is_home_recovered(now).then_some(HOME);
-        let standbys = (self.standbys.iter().copied())
-            .filter(|&standby| is_slow && !self.endpoints.ranking.is_region_avoided(now, standby));
-        let endpoint = home.into_iter().chain(standbys).find(|&endpoint| {
-            let state = &self.endpoints.states[endpoint];
-            state.answered_at.is_some()
-                && state.impaired_at.is_none()
-                && state.canary_backoff.ends_at <= now
-                && !self.is_chain_backlogged(now)
-        })?;
+        let standbys = self.standbys.iter().copied().filter(|&standby| {
+            self.is_standby_checked(standby)
+                && !self.endpoints.ranking.is_region_avoided(now, standby)
+        });
+        let mut candidates = home.into_iter().chain(standbys);
+        let endpoint = candidates.find(|&endpoint| self.is_canary_due(now, endpoint))?;
         self.endpoints.states[endpoint]
             .canary_backoff
             .start_delay(now);
