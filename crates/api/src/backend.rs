@@ -9,7 +9,8 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, TransferKey,
+    IndexEntry, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot, SlotSummary, StatementHead,
+    Transfer, TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -90,6 +91,14 @@ pub trait ChainReader: Send + Sync + 'static {
     /// Reads a published block.
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError>;
 
+    /// Reads what the receipts of a published `slot` share, if they can be built without its whole block.
+    fn read_receipt_source(
+        &self,
+        _slot: Slot,
+    ) -> Result<Option<Arc<dyn ReceiptSource>>, BackendError> {
+        Ok(None)
+    }
+
     /// Returns the state after `slot` if that is one of the last few executed.
     fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>>;
 
@@ -129,6 +138,18 @@ pub trait ChainReader: Send + Sync + 'static {
 
     /// Returns whether `checkpoint` is from a quorum of the validators of its slot (G7).
     fn has_quorum(&self, checkpoint: &Checkpoint) -> bool;
+}
+
+/// Builds the receipt paths of one finalized block.
+pub trait ReceiptSource: Send + Sync + 'static {
+    /// Returns the transfers that have used any of `keys`, with their paths. It may block.
+    fn read_uses(
+        &self,
+        keys: &[TransferKey],
+    ) -> Result<Vec<(ReceiptPaths, Transfer)>, BackendError>;
+
+    /// Returns the memory that a cache of it takes.
+    fn get_memory_bytes(&self) -> usize;
 }
 
 /// The condition of the process. Only the methods `read_*` may block.

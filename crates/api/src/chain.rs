@@ -1,6 +1,7 @@
 //! Read access to the published chain: its tip, cached blocks and recent summaries.
 
 use std::collections::VecDeque;
+use std::fmt::Display;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -9,11 +10,11 @@ use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::backend::{BackendError, ChainReader};
+use crate::backend::{BackendError, ChainReader, ReceiptSource};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
-use crate::limits::ARCHIVED_BLOCK_BYTES;
+use crate::limits::{ARCHIVED_BLOCK_BYTES, Limits};
 use crate::transfers::block_receipts::BlockReceipts;
 use crate::transfers::path_cache::PathCache;
 use crate::transfers::path_search::PathSearches;
@@ -40,13 +41,13 @@ impl RecentBlock {
 }
 
 /// A FIFO cache bounded in bytes. It always keeps its newest entry.
-struct BlockCache<T> {
+struct BlockCache<T: ?Sized> {
     entries: VecDeque<(Slot, usize, Arc<T>)>,
     byte_count: usize,
     max_bytes: usize,
 }
 
-impl<T> BlockCache<T> {
+impl<T: ?Sized> BlockCache<T> {
     fn new(max_bytes: usize) -> Mutex<Self> {
         Mutex::new(Self {
             entries: VecDeque::new(),
@@ -55,21 +56,26 @@ impl<T> BlockCache<T> {
         })
     }
 
-    fn insert_entry(&mut self, block: &FinalizedBlock, entry: Arc<T>) {
-        let byte_size = block.block.get_byte_size() + BLOCK_OVERHEAD_BYTES;
+    fn insert_entry(&mut self, slot: Slot, byte_size: usize, entry: Arc<T>) {
+        let byte_size = byte_size + BLOCK_OVERHEAD_BYTES;
         self.byte_count += byte_size;
         while self.byte_count > self.max_bytes
             && let Some((_, evicted_bytes, _)) = self.entries.pop_front()
         {
             self.byte_count -= evicted_bytes;
         }
-        self.entries.push_back((block.link.slot, byte_size, entry));
+        self.entries.push_back((slot, byte_size, entry));
     }
 
     fn get_entry(&self, slot: Slot) -> Option<Arc<T>> {
         let (_, _, entry) = self.entries.iter().rfind(|entry| entry.0 == slot)?;
         Some(entry.clone())
     }
+}
+
+pub(crate) fn describe_read_failure(slot: Slot, cause: impl Display) -> ApiError {
+    let operation = format!("read slot {slot}, which is unreachable or not restored yet");
+    ApiError::storage_failure(&operation, cause)
 }
 
 /// The finalized prefix as clients may see it (P3).
@@ -80,6 +86,7 @@ pub(crate) struct Chain {
     finalized_slot: watch::Sender<Slot>,
     recent_blocks: Mutex<BlockCache<RecentBlock>>,
     archived_blocks: Mutex<BlockCache<FinalizedBlock>>,
+    receipt_sources: Mutex<BlockCache<dyn ReceiptSource>>,
     recent_summaries: Mutex<VecDeque<(BlockSummary, Arc<SlotSummary>)>>,
 }
 
@@ -92,13 +99,15 @@ impl Chain {
             finalized_slot: watch::Sender::new(finalized_slot),
             recent_blocks: BlockCache::new(0),
             archived_blocks: BlockCache::new(ARCHIVED_BLOCK_BYTES),
+            receipt_sources: BlockCache::new(ARCHIVED_BLOCK_BYTES),
             recent_summaries: Mutex::default(),
         }
     }
 
-    /// Sets the size of the cache of recent blocks, from the next block on.
-    pub fn set_recent_block_bytes(&self, max_bytes: usize) {
-        self.recent_blocks.lock().max_bytes = max_bytes;
+    /// Sets the sizes of the caches, from their next insertions on.
+    pub fn set_cache_sizes(&self, limits: &Limits) {
+        self.recent_blocks.lock().max_bytes = limits.max_recent_block_bytes;
+        self.receipt_sources.lock().max_bytes = limits.get_receipt_source_bytes();
     }
 
     pub fn append_block(&self, block: Arc<FinalizedBlock>, summary: BlockSummary) {
@@ -114,7 +123,7 @@ impl Chain {
             body_locations: OnceLock::new(),
             receipts: OnceLock::new(),
         });
-        self.recent_blocks.lock().insert_entry(&block, recent);
+        (self.recent_blocks.lock()).insert_entry(slot, block.block.get_byte_size(), recent);
         // The summary and the slot change under one lock, so the status never precedes the block.
         let mut summaries = self.recent_summaries.lock();
         if summaries.len() == RECENT_SUMMARY_COUNT {
@@ -172,10 +181,7 @@ impl Chain {
                     .await?
             }
         };
-        result.map_err(|cause| {
-            let operation = format!("read slot {slot}, which is unreachable or not restored yet");
-            ApiError::storage_failure(&operation, cause)
-        })
+        result.map_err(|cause| describe_read_failure(slot, cause))
     }
 
     /// Runs `job` on the block of a published `slot`. A block that is not recent is read under the
@@ -190,15 +196,61 @@ impl Chain {
         let (block, permit) = match self.get_recent_block(slot) {
             Some(recent) => (recent.block.clone(), None),
             None => {
-                let permit_class = match self.reader.is_slot_local(slot) {
-                    true => WorkClass::LocalBlock,
-                    false => WorkClass::ColdBlock,
-                };
-                let permit = caller.connection.jobs.acquire_permit(permit_class).await?;
+                let permit = self.acquire_block_permit(caller, slot).await?;
                 (self.load_archived_block(caller, slot).await?, Some(permit))
             }
         };
         caller.run_job(class, move || (job(block), permit)).await
+    }
+
+    /// Runs `job` on the receipts of a published `slot`, as `class` if its block is recent.
+    pub async fn process_receipts(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+        class: WorkClass,
+        job: impl FnOnce(&dyn ReceiptSource) + Send + 'static,
+    ) -> Result<(), ApiError> {
+        if let Some(recent) = self.get_recent_block(slot) {
+            return (caller.run_job(class, move || job(recent.get_receipts()))).await;
+        }
+        let permit = self.acquire_block_permit(caller, slot).await?;
+        let Some(source) = self.load_receipt_source(caller, slot).await? else {
+            let block = self.load_archived_block(caller, slot).await?;
+            let job = move || (job(&BlockReceipts::new(block)), permit);
+            return caller.run_job(class, job).await.map(drop);
+        };
+        let class = match self.reader.is_slot_local(slot) {
+            true => WorkClass::Archive,
+            false => WorkClass::ColdStore,
+        };
+        (caller.run_job(class, move || (job(&*source), permit)).await).map(drop)
+    }
+
+    async fn acquire_block_permit(&self, caller: &Caller, slot: Slot) -> Result<Permit, ApiError> {
+        let class = match self.reader.is_slot_local(slot) {
+            true => WorkClass::LocalBlock,
+            false => WorkClass::ColdBlock,
+        };
+        caller.connection.jobs.acquire_permit(class).await
+    }
+
+    /// Returns `None` if the whole block is needed, or is cached.
+    async fn load_receipt_source(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+    ) -> Result<Option<Arc<dyn ReceiptSource>>, ApiError> {
+        let cached = self.receipt_sources.lock().get_entry(slot);
+        if cached.is_some() || self.archived_blocks.lock().get_entry(slot).is_some() {
+            return Ok(cached);
+        }
+        let read = |reader: &dyn ChainReader, slot| reader.read_receipt_source(slot);
+        let source = self.read_slot(caller, slot, read).await?;
+        if let Some(source) = source.clone() {
+            (self.receipt_sources.lock()).insert_entry(slot, source.get_memory_bytes(), source);
+        }
+        Ok(source)
     }
 
     async fn load_archived_block(
@@ -212,9 +264,8 @@ impl Chain {
         let block = self
             .read_slot(caller, slot, |reader, slot| reader.read_block(slot))
             .await?;
-        self.archived_blocks
-            .lock()
-            .insert_entry(&block, block.clone());
+        let byte_size = block.block.get_byte_size();
+        (self.archived_blocks.lock()).insert_entry(slot, byte_size, block.clone());
         Ok(block)
     }
 

@@ -158,10 +158,7 @@ impl Api {
             self.state.skipped_repeats.record_block(&block);
         }
         self.state.usage.record_block(&block);
-        let max_recent_block_bytes = self.state.compute_scaled_limits().max_recent_block_bytes;
-        self.state
-            .chain
-            .set_recent_block_bytes(max_recent_block_bytes);
+        (self.state.chain).set_cache_sizes(&self.state.compute_scaled_limits());
         let clock_ms = (self.state.admitter.as_ref()).map_or_else(get_unix_time_ms, |admitter| {
             admitter.submitter.get_clock_ms()
         });

@@ -31,7 +31,9 @@ mod tls;
 mod transfers;
 mod usage;
 
-pub use backend::{Attester, Backend, BackendError, ChainReader, HealthReporter, Submitter};
+pub use backend::{
+    Attester, Backend, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter,
+};
 pub use config::{BindError, Config, TlsConfig};
 pub use handle::Api;
 pub use limits::Limits;

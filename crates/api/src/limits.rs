@@ -69,9 +69,14 @@ impl Limits {
         }
     }
 
+    /// Returns the size of the cache of receipt sources. One takes about 2% of its block.
+    pub(crate) fn get_receipt_source_bytes(&self) -> usize {
+        self.max_recent_block_bytes / 4
+    }
+
     /// Returns the memory of the cached blocks. The trees and tables of a recent one can double its size.
     pub fn get_cached_block_bytes(&self) -> usize {
-        2 * self.max_recent_block_bytes + ARCHIVED_BLOCK_BYTES
+        2 * self.max_recent_block_bytes + self.get_receipt_source_bytes() + ARCHIVED_BLOCK_BYTES
     }
 }
 

@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
+use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter};
 use delmora_core::Input;
 use delmora_mempool::Run;
 use delmora_persistence::find_check_scope;
+use delmora_storage::{IoPriority, LedgerReader, Locator};
 use delmora_types::api::{
     BlockSummary, Health, PeerStatus, SlotTrace, StatementPage, Status, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
+use delmora_types::parallel::run_serially;
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, TransferKey,
+    IndexEntry, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot, SlotSummary, StatementHead,
+    Transfer, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -32,6 +35,32 @@ pub(crate) struct RuntimeBackend {
     pub trace_file: TraceFile,
     /// The API adds its own metrics after it is constructed with this backend.
     pub registry: RwLock<Registry>,
+}
+
+/// Runs a client's read of blocks so that it yields the disk and the cores to the chain.
+fn read_for_client<T>(read: impl FnOnce() -> T) -> T {
+    IoPriority::Background.run_task(|| run_serially(read))
+}
+
+struct ArchivedReceipts {
+    reader: LedgerReader,
+    slot: Slot,
+    locator: Locator,
+}
+
+impl ReceiptSource for ArchivedReceipts {
+    fn read_uses(
+        &self,
+        keys: &[TransferKey],
+    ) -> Result<Vec<(ReceiptPaths, Transfer)>, BackendError> {
+        Ok(read_for_client(|| {
+            self.reader.read_uses(self.slot, &self.locator, keys)
+        })?)
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.locator.get_memory_bytes()
+    }
 }
 
 impl ChainReader for RuntimeBackend {
@@ -84,7 +113,22 @@ impl ChainReader for RuntimeBackend {
     }
 
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError> {
-        Ok(self.state.reader.read_block(slot)?)
+        Ok(read_for_client(|| self.state.reader.read_block(slot))?)
+    }
+
+    fn read_receipt_source(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<Arc<dyn ReceiptSource>>, BackendError> {
+        let reader = self.state.reader.clone();
+        let locator = read_for_client(|| reader.read_locator(slot))?;
+        Ok(locator.map(|locator| {
+            Arc::new(ArchivedReceipts {
+                reader,
+                slot,
+                locator,
+            }) as _
+        }))
     }
 
     fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>> {

@@ -16,7 +16,7 @@ mod wal;
 mod worker;
 
 pub use archive::{
-    ArchiveReader, SLOTS_PER_SEGMENT, ScrubStatus, SlotSummary, StagedBatch, StorageStatus,
+    ArchiveReader, Locator, SLOTS_PER_SEGMENT, ScrubStatus, SlotSummary, StagedBatch, StorageStatus,
 };
 pub use cold_store::{ColdStore, ColdStoreConfig, ColdStoreStatus};
 pub use data_directory::DataDirectory;

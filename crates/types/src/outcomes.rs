@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::ensure;
 use crate::merkle::{self, MerkleTree, TreeKind};
-use crate::{Block, Error, Hash, Result, Sibling, TransferRef, codec};
+use crate::{Batch, Block, Error, Hash, Result, Sibling, TransferRef, codec};
 
 /// The effect of one transfer in a block (R7).
 #[derive(
@@ -178,22 +178,30 @@ impl OutcomeTree {
     /// `outcomes` has one element per transfer of `block`.
     pub fn new(block: &Block, outcomes: &[Outcome]) -> Self {
         let mut remaining = outcomes.iter().copied();
-        let (mut leaves, mut hashes) = (Vec::new(), Vec::new());
-        for batch in block.get_batches() {
+        let build_leaf = |batch: &Batch| {
             let transfer_count = batch.get_transfer_count() as u32;
             let skipped = ((0..transfer_count).zip(&mut remaining))
                 .filter(|(_, outcome)| *outcome != Outcome::Applied)
                 .map(|(index, reason)| SkippedTransfer { index, reason });
-            let leaf = OutcomeProof {
+            OutcomeProof {
                 transfer_count,
                 skipped: skipped.collect(),
                 path: Vec::new(),
-            };
-            hashes.push(leaf.hash_leaf(&batch.get_digest()));
-            leaves.push(leaf);
-        }
-        let tree = MerkleTree::new(TreeKind::Outcomes, hashes);
+            }
+        };
+        let leaves = block.get_batches().iter().map(build_leaf).collect();
+        Self::from_leaves(block.get_manifest().get_digests(), leaves)
+    }
+
+    /// `leaves` has the outcomes of each batch of `digests`.
+    pub fn from_leaves(digests: &[Hash], leaves: Vec<OutcomeProof>) -> Self {
+        let hashes = (leaves.iter().zip(digests)).map(|(leaf, digest)| leaf.hash_leaf(digest));
+        let tree = MerkleTree::new(TreeKind::Outcomes, hashes.collect());
         Self { leaves, tree }
+    }
+
+    pub fn get_leaves(&self) -> &[OutcomeProof] {
+        &self.leaves
     }
 
     pub fn compute_root(&self) -> Hash {

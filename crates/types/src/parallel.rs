@@ -3,6 +3,7 @@
 //! Only a process that calls [`enable_threads`] uses any, and they start with its first large block.
 //! So a client or a simulation has none, and neither has a validator at the reference load.
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -22,6 +23,18 @@ pub fn enable_threads(core_count: usize) {
     THREAD_COUNT.store(core_count.min(MAX_THREAD_COUNT), Ordering::Relaxed);
 }
 
+thread_local! {
+    static IS_SERIAL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `run_task` without the threads, so that the execution of blocks does not queue behind it.
+pub fn run_serially<T>(run_task: impl FnOnce() -> T) -> T {
+    let previous = IS_SERIAL.replace(true);
+    let result = run_task();
+    IS_SERIAL.set(previous);
+    result
+}
+
 /// The threads for one piece of work, if it has any.
 #[derive(Clone, Copy)]
 pub struct Workers(Option<&'static ThreadPool>);
@@ -31,7 +44,7 @@ impl Workers {
     pub fn for_bytes(byte_count: usize) -> Self {
         static POOL: OnceLock<Option<ThreadPool>> = OnceLock::new();
         let thread_count = THREAD_COUNT.load(Ordering::Relaxed);
-        if byte_count < MIN_PARALLEL_BYTES || thread_count < 2 {
+        if byte_count < MIN_PARALLEL_BYTES || thread_count < 2 || IS_SERIAL.get() {
             return Self(None);
         }
         // If no thread can start, the callers do the work.

@@ -4,6 +4,7 @@ mod batch_proof;
 pub(crate) mod builder;
 mod expanded;
 pub(crate) mod list;
+pub(crate) mod outline;
 pub(crate) mod table;
 
 use std::borrow::Cow;

@@ -7,6 +7,8 @@ use delmora_types::{
     FinalizedBlock, Outcome, ReceiptBuilder, ReceiptPaths, Transfer, TransferKey, TransferRef,
 };
 
+use crate::backend::{BackendError, ReceiptSource};
+
 pub(crate) struct BlockReceipts {
     finalized: Arc<FinalizedBlock>,
     builder: ReceiptBuilder,
@@ -53,17 +55,24 @@ impl BlockReceipts {
         let get_paths = |index| paths[sorted.partition_point(|other| other < index)].clone();
         block_indexes.iter().map(get_paths).collect()
     }
+}
 
-    /// Returns the transfers that have used any of `keys`, with their paths.
-    pub fn find_uses(
+impl ReceiptSource for BlockReceipts {
+    fn read_uses(
         &self,
-        keys: impl IntoIterator<Item = TransferKey>,
-    ) -> AHashMap<TransferKey, (ReceiptPaths, Transfer)> {
-        let (indexes, transfers): (Vec<_>, Vec<_>) = (keys.into_iter())
-            .filter_map(|key| self.find_transfer(&key))
-            .unzip();
-        (transfers.into_iter().zip(self.build_all_paths(&indexes)))
-            .map(|(transfer, paths)| (transfer.get_key(), (paths, transfer.to_transfer())))
-            .collect()
+        keys: &[TransferKey],
+    ) -> Result<Vec<(ReceiptPaths, Transfer)>, BackendError> {
+        let (indexes, transfers): (Vec<_>, Vec<_>) =
+            (keys.iter().filter_map(|key| self.find_transfer(key))).unzip();
+        let transfers = transfers.into_iter().map(TransferRef::to_transfer);
+        Ok(self
+            .build_all_paths(&indexes)
+            .into_iter()
+            .zip(transfers)
+            .collect())
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.finalized.block.get_byte_size()
     }
 }

@@ -1,9 +1,8 @@
 //! The search of a block for the receipt paths of applied transfers.
 //!
 //! After an outage, thousands of requests ask for receipts in the same few blocks. All that wait
-//! for a slot share one search, which the first of them to obtain the block runs.
+//! for a slot share one search, which the first of them to obtain its source runs.
 
-use std::borrow::Borrow;
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
@@ -12,7 +11,9 @@ use delmora_types::{ReceiptPaths, Slot, Transfer, TransferKey};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use super::block_receipts::BlockReceipts;
+use crate::backend::ReceiptSource;
+
+type Uses = AHashMap<TransferKey, (ReceiptPaths, Transfer)>;
 
 /// The searches that requests wait for.
 #[derive(Default)]
@@ -45,17 +46,20 @@ impl PathSearches {
 pub(crate) struct PathSearch {
     /// `None` once the search has started.
     keys: Mutex<Option<HashSet<TransferKey>>>,
-    /// The transfers with those keys that the block applied.
-    pub found: SetOnce<AHashMap<TransferKey, (ReceiptPaths, Transfer)>>,
+    /// The transfers that have used those keys, or why the block is unreadable.
+    pub found: SetOnce<Result<Uses, String>>,
 }
 
 impl PathSearch {
     /// Sets `found`, unless another request has started the search.
-    pub fn search_block<T: Borrow<BlockReceipts>>(&self, get_receipts: impl FnOnce() -> T) {
+    pub fn search_source(&self, source: &dyn ReceiptSource) {
         let Some(keys) = self.keys.lock().take() else {
             return;
         };
+        let add_key = |item: (_, Transfer)| (item.1.as_ref().get_key(), item);
+        let result = (source.read_uses(&Vec::from_iter(keys)))
+            .map(|uses| uses.into_iter().map(add_key).collect());
         // Only the request that took the keys sets it.
-        let _ = self.found.set(get_receipts().borrow().find_uses(keys));
+        let _ = self.found.set(result.map_err(|cause| cause.to_string()));
     }
 }

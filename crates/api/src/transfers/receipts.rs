@@ -11,8 +11,9 @@ use delmora_types::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::{ANSWER_BYTES, Answer, PATH_BYTES};
-use super::block_receipts::BlockReceipts;
 use super::path_search::PathSearch;
+use crate::backend::ReceiptSource;
+use crate::chain::describe_read_failure;
 use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
@@ -159,7 +160,8 @@ async fn attach_slot_receipts(
         let keys = unread.iter().map(|(key, _)| *key);
         let search = state.chain.path_searches.join_search(slot, keys);
         run_search(state, caller, class, slot, &search).await?;
-        let found = search.found.wait().await;
+        let found = (search.found.wait().await.as_ref())
+            .map_err(|cause| describe_read_failure(slot, cause))?;
         for (key, index) in unread {
             let Some(value) = found.get(&key) else {
                 answers[index] = answer_missing_body(state, key, slot);
@@ -235,14 +237,11 @@ async fn run_search(
     slot: Slot,
     search: &Arc<PathSearch>,
 ) -> Result<(), ApiError> {
-    let (job_search, chain) = (search.clone(), state.chain.clone());
-    let job = move |finalized| match chain.get_recent_block(slot) {
-        Some(recent) => job_search.search_block(|| recent.get_receipts()),
-        None => job_search.search_block(|| BlockReceipts::new(finalized)),
-    };
+    let job_search = search.clone();
+    let job = move |source: &dyn ReceiptSource| job_search.search_source(source);
     tokio::select! {
         biased;
         _ = search.found.wait() => Ok(()),
-        result = state.chain.process_block(caller, slot, class, job) => result.map(drop),
+        result = state.chain.process_receipts(caller, slot, class, job) => result,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, Submitter};
+use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter};
 use delmora_execution::MemoryLedger;
 use delmora_mempool::Run;
 use delmora_types::api::{
@@ -14,10 +14,10 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord};
 use delmora_types::{
-    Assertion, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare, Configuration,
-    FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemberId,
-    Parameters, Sibling, SignatureSet, Slot, StatementHead, Transfer, TransferKey, TransferRef,
-    ValidatorIndex, Verifier,
+    Assertion, BlockOutline, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare,
+    Configuration, FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry,
+    MemberId, Parameters, ReceiptPaths, Sibling, SignatureSet, Slot, StatementHead, Transfer,
+    TransferKey, TransferRef, ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -57,6 +57,9 @@ pub struct Ledger {
     /// Queries about these keys need no history.
     pub live_keys: HashSet<TransferKey>,
     pub is_index_corrupt: bool,
+    /// Whether receipts can be built without a read of their block.
+    pub has_receipt_sources: bool,
+    pub receipt_source_read_count: usize,
     /// Runs once, between reading the index and returning the result.
     pub lookup_hook: Option<Box<dyn FnOnce() + Send>>,
     pub unready_reason: Option<String>,
@@ -121,6 +124,30 @@ impl MemoryBackend {
 impl Default for MemoryBackend {
     fn default() -> Self {
         Self::new(Some(DEDUPLICATION_WINDOW_MS))
+    }
+}
+
+struct BatchSearch {
+    finalized: Arc<FinalizedBlock>,
+    is_corrupt: bool,
+}
+
+impl ReceiptSource for BatchSearch {
+    fn read_uses(
+        &self,
+        keys: &[TransferKey],
+    ) -> Result<Vec<(ReceiptPaths, Transfer)>, BackendError> {
+        if self.is_corrupt {
+            return Err("injected checksum mismatch".into());
+        }
+        let outline = BlockOutline::new(&self.finalized);
+        let batches = self.finalized.block.get_batches().iter().enumerate();
+        let search = |(index, batch)| outline.find_uses(index, batch, |key| keys.contains(key));
+        Ok(batches.flat_map(search).collect())
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        0
     }
 }
 
@@ -216,6 +243,19 @@ impl ChainReader for MemoryBackend {
             return Err("injected checksum mismatch".into());
         }
         Ok(ledger.blocks[slot.0 as usize - 1].clone())
+    }
+
+    fn read_receipt_source(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<Arc<dyn ReceiptSource>>, BackendError> {
+        let mut ledger = self.ledger.lock();
+        ledger.receipt_source_read_count += 1;
+        let source = BatchSearch {
+            finalized: ledger.blocks[slot.0 as usize - 1].clone(),
+            is_corrupt: ledger.corrupt_slots.contains(&slot),
+        };
+        Ok(ledger.has_receipt_sources.then(|| Arc::new(source) as _))
     }
 
     fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>> {

@@ -1,10 +1,11 @@
 //! Lookups whose receipts are in many old blocks on a slow disk.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use delmora_types::api::LookupRequest;
-use delmora_types::{Batch, SkippedTransfer, Transfer, TransferBody, View};
+use delmora_types::api::{LookupRequest, TransferStatus};
+use delmora_types::{Batch, SkippedTransfer, Slot, Transfer, TransferBody, View};
 use reqwest::RequestBuilder;
 
 use crate::fixture::*;
@@ -63,6 +64,34 @@ async fn the_retry_of_a_cancelled_lookup_makes_progress() {
         }
     }
     panic!("every attempt timed out");
+}
+
+#[tokio::test]
+async fn lookups_and_resends_of_old_transfers_read_no_block() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..4);
+    for transfer in transfers.chunks(1) {
+        fixture.finalize_block(transfer);
+    }
+    let fixture = fixture.restart().await;
+    // These reads cache the slots' proofs, which this backend derives from whole blocks.
+    for slot in 1..=transfers.len() {
+        let response = fixture.get_path(&format!("/v1/slots/{slot}/proof")).await;
+        assert_eq!(response.status(), 200);
+    }
+    fixture.backend.ledger.lock().has_receipt_sources = true;
+    fixture.backend.ledger.lock().corrupt_slots.insert(Slot(4));
+    fixture.backend.block_read_count.store(0, Relaxed);
+
+    let response = build_lookup(&fixture, &transfers[..3]).send().await;
+    assert_receipts(&fixture, response.unwrap(), &transfers[..3]).await;
+    let results = fixture.submit_now(&transfers).await;
+    (0..3).for_each(|index| {
+        fixture.assert_finalized(&results[index], &transfers[index], index as u64 + 1)
+    });
+    assert_eq!(results[3].status, TransferStatus::Overloaded);
+    assert_eq!(fixture.backend.block_read_count.load(Relaxed), 0);
+    assert_eq!(fixture.backend.ledger.lock().receipt_source_read_count, 4);
 }
 
 const CONFLICT_COUNT: usize = 300;

@@ -7,6 +7,7 @@ mod eviction;
 mod extent;
 mod gaps;
 mod layout;
+mod locator;
 mod open;
 mod ranges;
 mod reader;
@@ -29,11 +30,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Hash, Slot};
+use delmora_types::{FinalizedBlock, Hash, Slot, TransferKey};
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
 pub(crate) use layout::Tier;
+pub use locator::Locator;
+pub(crate) use locator::Uses;
 use parking_lot::Mutex;
 pub use reader::ArchiveReader;
 pub(crate) use record::BatchOffsets;
@@ -141,6 +144,19 @@ impl Archive {
 
     pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
         self.read_slot(slot, Segment::read_block_summary)
+    }
+
+    pub fn read_locator(&self, slot: Slot) -> Result<Option<Locator>> {
+        self.read_slot(slot, Segment::read_locator)
+    }
+
+    /// Returns the uses of `keys` in `slot`, whose locator is `locator`.
+    pub fn read_uses(&self, slot: Slot, locator: &Locator, keys: &[TransferKey]) -> Result<Uses> {
+        match locator.find_uses(keys, |ranges| self.read_ranges(slot, ranges))? {
+            Some(uses) => Ok(uses),
+            // Either the block is damaged, which this read records, or a repair has moved it.
+            None => Ok(locator::search_block(&self.read_block(slot)?, keys)),
+        }
     }
 
     /// Returns the chain hash of `slot`, unless that slot and the next one are both missing.

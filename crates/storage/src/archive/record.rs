@@ -10,6 +10,7 @@ use delmora_types::api::BlockSummary;
 use delmora_types::{Batch, ExecutionRecord, FinalizedBlock, Header, Outcome};
 
 use super::extent::Extent;
+use super::locator::BlockKeys;
 use super::table::TableEntry;
 
 /// Extents that are at most this far apart share one read.
@@ -41,13 +42,15 @@ fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("sequence lengths fit in u32")
 }
 
-/// Appends the record of `finalized` to `buffer`, to which the entry's offsets are relative.
+/// Appends the record of `finalized` to `buffer`, which will be stored at `buffer_offset`.
 /// `take_extent` locates the staged batches.
 pub(super) fn append_record(
     buffer: &mut Vec<u8>,
+    buffer_offset: u64,
     finalized: &FinalizedBlock,
+    keys: Option<&BlockKeys>,
     mut take_extent: impl FnMut(&Batch) -> Option<Extent>,
-) -> (TableEntry, Body) {
+) -> (TableEntry, BatchOffsets) {
     let build_part =
         |batch| take_extent(batch).map_or_else(|| Part::Inline(encode_value(batch)), Part::Staged);
     let body = Body {
@@ -64,12 +67,22 @@ pub(super) fn append_record(
             .collect(),
         execution: finalized.execution.clone(),
     };
+    let mut body_extent = Extent::append_value(buffer, &body);
+    body_extent.offset += buffer_offset;
+    let batch_offsets = body.list_batch_offsets(body_extent.offset);
+    if let Some(keys) = keys {
+        let ranges = (batch_offsets.iter().zip(finalized.block.get_batches()))
+            .map(|(offset, batch)| (*offset, offset + batch.get_byte_size() as u64));
+        buffer.extend(keys.encode_locator(&Vec::from_iter(ranges), body_extent.checksum));
+    }
+    let mut summary_extent = Extent::append_value(buffer, &SlotSummary::from(finalized));
+    summary_extent.offset += buffer_offset;
     let entry = TableEntry {
-        body: Extent::append_value(buffer, &body),
-        summary: Extent::append_value(buffer, &SlotSummary::from(finalized)),
+        body: body_extent,
+        summary: summary_extent,
         version_1_link: None,
     };
-    (entry, body)
+    (entry, batch_offsets)
 }
 
 /// Sorts `ranges` of start and end offsets, and joins those at most `max_gap_bytes` apart, up to `max_bytes`.

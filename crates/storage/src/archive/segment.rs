@@ -8,6 +8,7 @@ use delmora_types::{FinalizedBlock, Slot};
 
 use super::extent::Extent;
 use super::layout::{Layout, Version};
+use super::locator::Locator;
 use super::record::{Body, Record, SlotSummary};
 use super::table::{SlotTable, StoredTable, TableEntry, get_table_bytes};
 use super::version_1;
@@ -112,6 +113,18 @@ impl Segment {
             .source
             .read_range(summary.offset, summary.get_end_offset())?;
         Ok(Some(entry).zip(summary.select_bytes(summary.offset, &bytes)))
+    }
+
+    /// The inner option is `None` if the record has no intact locator, which is no damage.
+    pub fn read_locator(&self, slot: Slot) -> Result<Option<Option<Locator>>> {
+        let Some(TableEntry { body, summary, .. }) = self.get_table().entries.get(&slot) else {
+            return Ok(None);
+        };
+        if body.get_end_offset() >= summary.offset {
+            return Ok(Some(None));
+        }
+        let bytes = (self.source).read_range(body.get_end_offset(), summary.offset)?;
+        Ok(Some(Locator::decode(&bytes, body.checksum)))
     }
 
     /// Returns the offset of the body too.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use delmora_types::FinalizedBlock;
 
 use super::layout::{Layout, Version};
+use super::locator::BlockKeys;
 use super::record::{BatchOffsets, append_record};
 use super::segment::Source;
 use super::staging::{SegmentEnd, Staging};
@@ -174,6 +175,8 @@ impl SegmentWriter {
         let length = file.read_length()?.max(2 * self.get_table_bytes());
         let block_bytes = self.directory.get_directory().get_block_bytes() as u64;
         let mut file_end = SegmentEnd::new(table.file_id, file.clone(), length, block_bytes);
+        // Before the lock, which the WAL needs.
+        let all_keys = Vec::from_iter(blocks.iter().map(|block| BlockKeys::new(block)));
         let mut ends = staging.ends.lock();
         if is_newest {
             ends.retain(|other, _| other + 1 >= number);
@@ -192,13 +195,15 @@ impl SegmentWriter {
             Entry::Vacant(_) => &mut file_end,
         };
         let (mut records, mut batch_offsets) = (Vec::new(), Vec::new());
-        for block in blocks {
-            let (mut entry, body) = append_record(&mut records, block, |batch| {
-                end.take_extent(&batch.get_digest())
-            });
-            entry.body.offset += end.end_offset;
-            entry.summary.offset += end.end_offset;
-            batch_offsets.push(body.list_batch_offsets(entry.body.offset));
+        for (block, keys) in blocks.iter().zip(&all_keys) {
+            let (entry, offsets) = append_record(
+                &mut records,
+                end.end_offset,
+                block,
+                keys.as_ref(),
+                |batch| end.take_extent(&batch.get_digest()),
+            );
+            batch_offsets.push(offsets);
             table.entries.insert(block.link.slot, entry);
             end.file
                 .take_if(|_| block.link.slot == self.layout.get_last_slot(number));

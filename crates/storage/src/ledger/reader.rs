@@ -7,11 +7,11 @@ use std::sync::Arc;
 use delmora_types::api::BlockSummary;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord, Slot,
+    ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord, Slot, TransferKey,
 };
 
 use super::shared::Shared;
-use crate::archive::Tier;
+use crate::archive::{Locator, Tier, Uses};
 use crate::{PermanentLogStatistics, Result, SlotSummary, StorageStatus};
 
 /// A handle that sees every block whose [`super::Ledger::append_executed_block`] has returned. Methods named
@@ -130,6 +130,21 @@ impl LedgerReader {
     /// Returns the block of `slot`.
     pub fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>> {
         self.0.read_block(slot)
+    }
+
+    /// Returns the locator of `slot`. It is `None` for a block that is in memory, has one batch or was
+    /// archived by an earlier release, and if the locator is damaged.
+    pub fn read_locator(&self, slot: Slot) -> Result<Option<Locator>> {
+        match self.0.get_unsynced_block(slot)? {
+            Some(_) => Ok(None),
+            None => self.0.archive.read_locator(slot),
+        }
+    }
+
+    /// Returns the transfers that have used any of `keys` in `slot`, with their receipt paths. It reads
+    /// only the batches that the slot's `locator` names for them.
+    pub fn read_uses(&self, slot: Slot, locator: &Locator, keys: &[TransferKey]) -> Result<Uses> {
+        self.0.archive.read_uses(slot, locator, keys)
     }
 
     /// Returns `prefix`, followed by the encoding of the `CertifiedBlock` of `slot`. It verifies

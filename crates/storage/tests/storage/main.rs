@@ -13,6 +13,7 @@ mod full_disk;
 mod index;
 mod ledger;
 mod ledger_faults;
+mod locators;
 mod permanent_log;
 mod post_dated_ids;
 mod proxy;

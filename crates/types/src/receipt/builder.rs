@@ -2,21 +2,17 @@
 
 use std::sync::OnceLock;
 
-use super::batch_proof::{BatchProof, Leaf};
-use super::{Paths, ReceiptPaths};
-use crate::bundle::SignatureReader;
-use crate::merkle::{MerkleTree, TreeKind, hash_batch_leaf};
-use crate::multiproof::PartialTree;
-use crate::outcomes::OutcomeTree;
+use super::ReceiptPaths;
+use super::outline::BlockOutline;
+use crate::merkle::MerkleTree;
 use crate::{Block, FinalizedBlock, TransferRef};
 
 /// Builds receipts for one block. The tree of a batch is hashed once, on first use.
 pub struct ReceiptBuilder {
     block: Block,
-    outcome_tree: OutcomeTree,
+    outline: BlockOutline,
     /// The block index that follows each batch's last transfer.
     batch_ends: Vec<usize>,
-    batch_tree: MerkleTree,
     transfer_trees: Vec<OnceLock<MerkleTree>>,
 }
 
@@ -28,17 +24,10 @@ impl ReceiptBuilder {
             *end += batch.get_transfer_count();
             Some(*end)
         });
-        let leaves = block
-            .get_manifest()
-            .get_digests()
-            .iter()
-            .map(hash_batch_leaf)
-            .collect();
         Self {
             block: block.clone(),
-            outcome_tree: OutcomeTree::new(block, &finalized.outcomes),
+            outline: BlockOutline::new(finalized),
             batch_ends: batch_ends.collect(),
-            batch_tree: MerkleTree::new(TreeKind::Batches, leaves),
             transfer_trees: block
                 .get_batches()
                 .iter()
@@ -67,7 +56,6 @@ impl ReceiptBuilder {
     pub fn build_all_paths(&self, indexes: &[usize]) -> Vec<ReceiptPaths> {
         assert!(indexes.is_sorted(), "indexes must not descend");
         let (mut paths, mut remaining) = (Vec::with_capacity(indexes.len()), indexes);
-        let mut signatures = SignatureReader::default();
         while let Some(first) = remaining.first() {
             let batch_index = self.batch_ends.partition_point(|end| end <= first);
             let (batch, end) = (
@@ -82,21 +70,13 @@ impl ReceiptBuilder {
             let tree = (batch.get_cached_tree()).unwrap_or_else(|| {
                 self.transfer_trees[batch_index].get_or_init(|| batch.hash_tree())
             });
-            let proof = BatchProof::new(
-                PartialTree::from_tree(tree, leaf_indexes.clone().collect()),
-                self.batch_tree.build_path(batch_index),
-                self.outcome_tree.build_proof(batch_index),
+            (self.outline).append_paths(
+                batch_index,
+                batch,
+                tree,
+                leaf_indexes.collect(),
+                &mut paths,
             );
-            paths.extend(leaf_indexes.map(|index| {
-                let transfer = batch
-                    .get_transfer(index as usize)
-                    .expect("the batch has the index");
-                ReceiptPaths(Paths::Shared(Leaf {
-                    batch: proof.clone(),
-                    index,
-                    signature: signatures.read_signature(transfer),
-                }))
-            }));
         }
         paths
     }
