@@ -1,16 +1,16 @@
 //! Finds the transfers that several batches of the pool hold, or that a recent block has decided (D10).
 //!
-//! Nearly every member's transfers come from one origin, which seals each once. So a member's bodies are
-//! indexed only while batches of several origins hold its transfers, or after a block skipped a duplicate.
+//! Nearly every transfer comes from one origin, which seals it once. So a member's bodies are indexed only
+//! where their [`IdRange`] overlaps that of another origin's batch, or of a duplicate that a block skipped.
 
 use std::collections::hash_map::Entry;
-use std::mem;
 use std::ops::Range;
 
 use ahash::HashMap;
-use delmora_types::{Batch, MemberId, Outcome, ValidatorIndex};
+use delmora_types::{Batch, IdRange, MemberId, Outcome, ValidatorIndex};
 use smallvec::SmallVec;
 
+use crate::Run;
 use crate::body_id::{BodyId, is_decisive, to_body_id};
 
 /// Indexing more batches at once would hold up a validator that is already late. So of a member with more,
@@ -33,6 +33,7 @@ type Origin = Option<ValidatorIndex>;
 struct Segment {
     member: MemberId,
     indexes: Range<u32>,
+    ids: IdRange,
     is_indexed: bool,
 }
 
@@ -58,30 +59,74 @@ impl Holder {
         (self.outcomes.get(index).copied()).filter(|outcome| is_decisive(*outcome))
     }
 
-    fn iter_members(&self) -> impl Iterator<Item = MemberId> {
-        (self.segments.chunk_by(|a, b| a.member == b.member)).map(|segments| segments[0].member)
+    fn iter_members(&self) -> impl Iterator<Item = (MemberId, IdRange)> {
+        self.segments
+            .chunk_by(|a, b| a.member == b.member)
+            .map(|segments| {
+                let ids = segments.iter().map(|segment| segment.ids);
+                (segments[0].member, ids.fold(segments[0].ids, IdRange::join))
+            })
     }
+}
+
+/// The transfers of one member in one batch.
+struct Part {
+    holder: HolderId,
+    origin: Origin,
+    ids: IdRange,
+    /// Also set if it was skipped as old.
+    is_indexed: bool,
 }
 
 #[derive(Default)]
 struct Member {
     /// The number of batches with its transfers from each origin that has any.
     origin_counts: SmallVec<[(Origin, u32); 2]>,
-    /// The batches whose transfers of this member are not indexed. It can list removed ones.
-    unindexed: SmallVec<[HolderId; 4]>,
+    /// Oldest first. It can list removed batches.
+    parts: SmallVec<[Part; 2]>,
+    /// The batches that have an indexed part.
+    indexed_count: u32,
 }
 
 impl Member {
-    fn is_small(&self) -> bool {
-        self.unindexed.len() <= MAX_CATCH_UP_BATCHES
+    /// Iterates over the parts that overlap `ids` and that `is_selected`, newest first.
+    fn iter_overlaps(
+        &self,
+        holders: &Holders,
+        ids: IdRange,
+        is_selected: impl Fn(&Part) -> bool,
+    ) -> impl Iterator<Item = &Part> {
+        self.parts.iter().rev().filter(move |part| {
+            part.ids.overlaps(ids) && is_selected(part) && holders.contains_key(&part.holder)
+        })
     }
 
-    fn may_have_copies(&self) -> bool {
-        let offered = self
-            .origin_counts
-            .iter()
-            .filter(|(origin, _)| origin.is_some());
-        offered.count() > 1 || self.origin_counts.len() > 1 && self.is_small()
+    /// Returns whether few parts that overlap `ids` wait to be indexed.
+    fn is_small(&self, holders: &Holders, ids: IdRange) -> bool {
+        let mut unindexed = self.iter_overlaps(holders, ids, |part| !part.is_indexed);
+        unindexed.nth(MAX_CATCH_UP_BATCHES).is_none()
+    }
+
+    /// Returns whether a batch overlaps `ids` whose origin `is_selected`.
+    fn has_overlap(
+        &self,
+        holders: &Holders,
+        ids: IdRange,
+        is_selected: impl Fn(Origin) -> bool,
+    ) -> bool {
+        (self.origin_counts.iter()).any(|(origin, _)| is_selected(*origin))
+            && (self
+                .iter_overlaps(holders, ids, |part| is_selected(part.origin))
+                .next())
+            .is_some()
+    }
+
+    /// Returns whether a batch of `origin` with `ids` may share a body with that of another origin.
+    fn may_have_copies(&self, holders: &Holders, ids: IdRange, origin: Origin) -> bool {
+        origin.is_some()
+            && self.has_overlap(holders, ids, |other| other.is_some() && other != origin)
+            || self.has_overlap(holders, ids, |other| other != origin)
+                && self.is_small(holders, ids)
     }
 }
 
@@ -189,9 +234,10 @@ impl CopyIndex {
         self.last_holder.0 = self.last_holder.0.wrapping_add(1);
         let id = self.last_holder;
         let mut segments =
-            Vec::from_iter(batch.iter_member_ranges().map(|(member, range)| Segment {
+            Vec::from_iter(batch.iter_member_ids().map(|(member, range, ids)| Segment {
                 member,
                 indexes: range.start as u32..range.end as u32,
+                ids,
                 is_indexed: false,
             }));
         segments.sort_by_key(|segment| segment.member);
@@ -202,17 +248,23 @@ impl CopyIndex {
             outcomes: Box::default(),
         };
         let mut shared_members = Vec::new();
-        for member_id in holder.iter_members() {
+        for (member_id, ids) in holder.iter_members() {
             let member = self.members.entry(member_id).or_default();
-            member.unindexed.push(id);
+            let is_shared = member.may_have_copies(&self.holders, ids, origin);
+            shared_members.extend(is_shared.then_some((member_id, ids)));
+            member.parts.push(Part {
+                holder: id,
+                origin,
+                ids,
+                is_indexed: false,
+            });
             match (member.origin_counts.iter_mut()).find(|(other, _)| *other == origin) {
                 Some((_, count)) => *count += 1,
                 None => member.origin_counts.push((origin, 1)),
             }
-            shared_members.extend(member.may_have_copies().then_some(member_id));
         }
         self.holders.insert(id, holder);
-        (shared_members.into_iter()).for_each(|member| self.index_member(member));
+        (shared_members.into_iter()).for_each(|(member, ids)| self.index_overlaps(member, ids));
         id
     }
 
@@ -224,8 +276,10 @@ impl CopyIndex {
                 self.bodies.remove_body(to_body_id(body_hash));
             }
         }
-        for member_id in holder.iter_members() {
+        for segments in holder.segments.chunk_by(|a, b| a.member == b.member) {
+            let member_id = segments[0].member;
             let member = (self.members.get_mut(&member_id)).expect("a batch's member is listed");
+            member.indexed_count -= u32::from(segments[0].is_indexed);
             member.origin_counts.retain(|(origin, count)| {
                 *count -= u32::from(*origin == holder.origin);
                 *count > 0
@@ -233,25 +287,32 @@ impl CopyIndex {
             let batch_count: u32 = member.origin_counts.iter().map(|(_, count)| count).sum();
             if batch_count == 0 {
                 self.members.remove(&member_id);
-            } else if member.unindexed.len() > 2 * batch_count as usize {
-                member.unindexed.retain(|id| self.holders.contains_key(id));
+            } else if member.parts.len() > 2 * batch_count as usize {
+                (member.parts).retain(|part| self.holders.contains_key(&part.holder));
             }
         }
     }
 
-    /// Indexes the bodies of `member` in the batches so far.
-    pub fn index_member(&mut self, member: MemberId) {
-        let unindexed =
-            (self.members.get_mut(&member)).map(|state| mem::take(&mut state.unindexed));
-        let unindexed = unindexed.unwrap_or_default();
+    /// Indexes the bodies of `member` in the batches that overlap `ids`.
+    fn index_overlaps(&mut self, member: MemberId, ids: IdRange) {
+        let Some(state) = self.members.get_mut(&member) else {
+            return;
+        };
+        let unindexed = (state.parts.iter_mut()).filter(|part| {
+            !part.is_indexed && part.ids.overlaps(ids) && self.holders.contains_key(&part.holder)
+        });
+        let unindexed = Vec::from_iter(unindexed);
         let old_count = unindexed.len().saturating_sub(MAX_CATCH_UP_BATCHES);
-        for (position, id) in unindexed.into_iter().enumerate() {
+        for (position, part) in unindexed.into_iter().enumerate() {
+            let id = part.holder;
+            part.is_indexed = true;
             let holder = self.holders.get_mut(&id);
             let Some(Holder { segments, .. }) =
                 holder.filter(|holder| position >= old_count || holder.outcomes.is_empty())
             else {
                 continue;
             };
+            state.indexed_count += 1;
             let first = segments.partition_point(|segment| segment.member < member);
             let segments = (segments[first..].iter_mut()).take_while(|item| item.member == member);
             let mark_indexed = |segment: &mut Segment| {
@@ -280,16 +341,17 @@ impl CopyIndex {
         batch: &Batch,
         outcomes: &[Outcome],
     ) {
-        for (member, indexes) in batch.iter_member_ranges() {
+        for (member, indexes, ids) in batch.iter_member_ids() {
+            let is_small = |state: &Member| state.is_small(&self.holders, ids);
             if outcomes[indexes].contains(&Outcome::Duplicate)
-                || holder.is_none() && self.members.get(&member).is_some_and(Member::is_small)
+                || holder.is_none() && self.members.get(&member).is_some_and(is_small)
             {
-                self.index_member(member);
+                self.index_overlaps(member, ids);
             }
         }
         let Some(id) = holder else {
-            for (member, indexes) in batch.iter_member_ranges() {
-                if self.is_member_indexed(member) {
+            for (member, indexes, ids) in batch.iter_member_ids() {
+                if self.has_indexed_overlap(member, ids) {
                     (self.bodies).record_outcomes(&self.holders, None, (batch, outcomes), indexes);
                 }
             }
@@ -318,9 +380,26 @@ impl CopyIndex {
         (member.flat_map(|member| &member.origin_counts)).map(|(origin, _)| *origin)
     }
 
-    /// Returns whether any batch holds a transfer of `member`, and none waits to be indexed.
-    pub(crate) fn is_member_indexed(&self, member: MemberId) -> bool {
-        (self.members.get(&member)).is_some_and(|member| member.unindexed.is_empty())
+    fn has_indexed_overlap(&self, member: MemberId, ids: IdRange) -> bool {
+        let member = (self.members.get(&member)).filter(|member| member.indexed_count > 0);
+        member.is_some_and(|member| {
+            (member
+                .iter_overlaps(&self.holders, ids, |part| part.is_indexed)
+                .next())
+            .is_some()
+        })
+    }
+
+    /// Indexes the batches of other origins than `own_origin` that may hold transfers of `run`. Returns
+    /// whether an indexed batch may hold one.
+    pub(crate) fn index_copies(&mut self, run: &Run, own_origin: Origin) -> bool {
+        let (member, ids) = (run.get_member(), run.get_ids());
+        let is_shared =
+            |state: &Member| state.has_overlap(&self.holders, ids, |origin| origin != own_origin);
+        if self.members.get(&member).is_some_and(is_shared) {
+            self.index_overlaps(member, ids);
+        }
+        self.has_indexed_overlap(member, ids)
     }
 
     pub(crate) fn contains_body(&self, id: &BodyId) -> bool {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use delmora_types::{
-    Batch, Hash, MemberId, Result, Transfer, TransferRef, UnsignedBundle, WireItem,
+    Batch, Hash, IdRange, MemberId, Result, Transfer, TransferRef, UnsignedBundle, WireItem,
 };
 
 use crate::Selection;
@@ -19,6 +19,7 @@ pub struct Run(Arc<Contents>);
 struct Contents {
     batch: Batch,
     member: MemberId,
+    ids: IdRange,
     /// The member's quota counts the run until its last clone is dropped.
     charge: OnceLock<Charge>,
 }
@@ -32,9 +33,10 @@ impl Run {
     pub const TRANSFER_OVERHEAD_BYTES: usize = 200;
 
     fn from_batch(batch: Batch) -> Self {
-        let first = batch.get_transfer(0).expect("a run has a transfer");
+        let (member, _, ids) = (batch.iter_member_ids().next()).expect("a run has a transfer");
         Self(Arc::new(Contents {
-            member: first.get_debtor_member(),
+            member,
+            ids,
             batch,
             charge: OnceLock::new(),
         }))
@@ -105,6 +107,11 @@ impl Run {
     /// Returns the debtor of all its transfers.
     pub fn get_member(&self) -> MemberId {
         self.0.member
+    }
+
+    /// Returns the bounds on its ids.
+    pub fn get_ids(&self) -> IdRange {
+        self.0.ids
     }
 
     /// Returns the batch that holds only this run.

@@ -1,6 +1,7 @@
 //! Batches of transfers (S1).
 
 mod concatenation;
+mod id_range;
 
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -10,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use self::id_range::IdRange;
 use crate::bundle::SignatureReader;
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
@@ -42,8 +44,8 @@ struct Contents {
 struct Layout {
     transfers: Vec<TransferLocation>,
     runs: Vec<RunLocation>,
-    /// The longest ranges of transfers with one debtor, each with the index that follows it.
-    debtor_ends: Vec<(MemberId, u32)>,
+    /// The longest ranges of transfers with one debtor, each with the index that follows it, and its ids.
+    debtor_ends: Vec<(MemberId, u32, IdRange)>,
 }
 
 #[derive(Clone, Copy)]
@@ -103,10 +105,10 @@ impl Layout {
     }
 
     #[inline]
-    fn extend_debtor(&mut self, debtor: MemberId, end: u32) {
+    fn extend_debtor(&mut self, debtor: MemberId, end: u32, ids: IdRange) {
         match self.debtor_ends.last_mut() {
-            Some((last, last_end)) if *last == debtor => *last_end = end,
-            _ => self.debtor_ends.push((debtor, end)),
+            Some(last) if last.0 == debtor => *last = (debtor, end, last.2.join(ids)),
+            _ => self.debtor_ends.push((debtor, end, ids)),
         }
     }
 
@@ -116,7 +118,11 @@ impl Layout {
             bytes,
             membership: None,
         };
-        self.extend_debtor(fields.get_debtor_member(), self.transfers.len() as u32 + 1);
+        let (end, ids) = (
+            self.transfers.len() as u32 + 1,
+            IdRange::from_id(fields.get_id()),
+        );
+        self.extend_debtor(fields.get_debtor_member(), end, ids);
         self.transfers.push(TransferLocation {
             offset: offset as u32,
             length: bytes.len() as u16,
@@ -253,12 +259,15 @@ impl Batch {
 
     /// Iterates over the longest ranges of indexes whose transfers have one debtor. It reads no transfer.
     pub fn iter_member_ranges(&self) -> impl Iterator<Item = (MemberId, Range<usize>)> {
+        (self.iter_member_ids()).map(|(member, indexes, _)| (member, indexes))
+    }
+
+    /// Like [`Self::iter_member_ranges`], with the ids of each range.
+    pub fn iter_member_ids(&self) -> impl Iterator<Item = (MemberId, Range<usize>, IdRange)> {
         let mut start = 0;
-        (self.0.layout.debtor_ends.iter()).map(move |&(member, end)| {
-            (
-                member,
-                std::mem::replace(&mut start, end as usize)..end as usize,
-            )
+        (self.0.layout.debtor_ends.iter()).map(move |&(member, end, ids)| {
+            let indexes = std::mem::replace(&mut start, end as usize)..end as usize;
+            (member, indexes, ids)
         })
     }
 

@@ -61,7 +61,7 @@ mod wire_item;
 
 pub use absence_rules::{AbsenceCheck, AbsenceRules};
 pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
-pub use batch::Batch;
+pub use batch::{Batch, IdRange};
 pub use block::{Block, Header, Manifest};
 pub use bundle::{BundleHeader, UnsignedBundle};
 pub use certificate::{

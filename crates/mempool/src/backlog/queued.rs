@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use delmora_execution::get_validity_ms;
-use delmora_types::{IdRules, MemberId, Slot, Transfer, TransferRef};
+use delmora_types::{IdRange, IdRules, MemberId, Slot, Transfer, TransferRef};
 
 use crate::body_id::{BodyId, to_body_id};
 use crate::{Run, Selection};
@@ -72,6 +72,11 @@ impl Queued {
 
     pub fn get_member(&self) -> MemberId {
         self.run.get_member()
+    }
+
+    /// Returns whether it may have a transfer whose id is in `ids`.
+    pub fn overlaps(&self, ids: IdRange) -> bool {
+        self.run.get_ids().overlaps(ids)
     }
 
     pub fn get_charged_size(&self) -> usize {

@@ -114,14 +114,8 @@ fn remove_waiting(
     deferrals: &mut Deferrals,
 ) -> usize {
     let (member, own_origin) = (queued.get_member(), Some(request.own_index));
-    if copies
-        .iter_origins(member)
-        .any(|origin| origin != own_origin)
-    {
-        copies.index_member(member);
-    }
     let (mut waiting, mut held) = (Selection::default(), Selection::default());
-    if copies.is_member_indexed(member) {
+    if copies.index_copies(&queued.run, own_origin) {
         let copied = queued.select_bodies(|id| copies.contains_body(id));
         let get_outcome = |index| copies.get_outcome(&queued.get_body_id(index));
         // A skipped body was submitted again to prove its outcome, which needs another block.

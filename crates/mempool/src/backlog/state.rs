@@ -4,7 +4,7 @@ use std::mem;
 
 use ahash::{HashMap, HashSet};
 use delmora_types::{
-    Batch, Configuration, FinalizedBlock, Hash, IdRules, MemberId, Slot, TransferRef,
+    Batch, Configuration, FinalizedBlock, Hash, IdRange, IdRules, MemberId, Slot, TransferRef,
     ValidatorIndex,
 };
 
@@ -170,9 +170,13 @@ impl Backlog {
             return;
         }
         let step = batch.get_transfer_count() / SAMPLE_COUNT + 1;
-        for (member, indexes) in batch.iter_member_ranges() {
+        for (member, indexes, ids) in batch.iter_member_ids() {
             let samples = (indexes.start.next_multiple_of(step)..indexes.end).step_by(step);
-            if samples.len() == 0 || self.iter_unsealed(member).next().is_none() {
+            if samples.len() == 0
+                || !self
+                    .iter_unsealed(member)
+                    .any(|queued| queued.overlaps(ids))
+            {
                 continue;
             }
             if !self.unsealed_bodies.contains_key(&member) {
@@ -205,26 +209,34 @@ impl Backlog {
                 own.for_each(|sealed| sealed.parts.clear());
             }
         }
-        let sealed_parts = self.sealed.iter().flat_map(|sealed| &sealed.parts);
-        let sealed_members = HashSet::from_iter(sealed_parts.map(Queued::get_member));
-        if sealed_members.is_empty() && self.get_unsealed_bytes() == 0 {
+        let mut sealed_ids = HashMap::<MemberId, IdRange>::default();
+        for queued in self.sealed.iter().flat_map(|sealed| &sealed.parts) {
+            extend_ids(&mut sealed_ids, queued.get_member(), queued.run.get_ids());
+        }
+        if sealed_ids.is_empty() && self.get_unsealed_bytes() == 0 {
             return;
         }
-        let (mut members, mut ended) = (HashSet::default(), HashSet::default());
+        let (mut ended_ids, mut ended) = (HashMap::default(), HashSet::default());
         for (batch, outcomes) in other_batches {
-            for (member, indexes) in batch.iter_member_ranges() {
-                if sealed_members.contains(&member) || self.iter_unsealed(member).next().is_some() {
-                    members.insert(member);
+            for (member, indexes, ids) in batch.iter_member_ids() {
+                if sealed_ids.get(&member).is_some_and(|own| own.overlaps(ids))
+                    || self
+                        .iter_unsealed(member)
+                        .any(|queued| queued.overlaps(ids))
+                {
+                    extend_ids(&mut ended_ids, member, ids);
                     let indexes = indexes.filter(|index| ends_submission(outcomes[*index]));
                     ended.extend(indexes.map(|index| to_body_id(&batch.get_body_hashes()[index])));
                 }
             }
         }
         if !ended.is_empty() {
-            self.update_parts(
-                |member| members.contains(&member),
-                |queued| queued.remove_selection(queued.select_bodies(|id| ended.contains(id))),
-            );
+            let remove_ended = |queued: &mut Queued| {
+                if queued.overlaps(ended_ids[&queued.get_member()]) {
+                    queued.remove_selection(queued.select_bodies(|id| ended.contains(id)));
+                }
+            };
+            self.update_parts(|member| ended_ids.contains_key(&member), remove_ended);
         }
     }
 
@@ -269,6 +281,11 @@ impl Backlog {
             self.are_classes_stale = true;
         }
     }
+}
+
+fn extend_ids(member_ids: &mut HashMap<MemberId, IdRange>, member: MemberId, ids: IdRange) {
+    let known = member_ids.entry(member).or_insert(ids);
+    *known = known.join(ids);
 }
 
 /// Selects the transfers of `queued` that were `verified` under one configuration and are invalid under `other`.

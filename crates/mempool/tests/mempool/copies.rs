@@ -38,6 +38,21 @@ fn only_a_member_with_two_origins_is_indexed_and_only_while_it_has_them() {
 }
 
 #[test]
+fn after_a_failover_only_the_batches_with_overlapping_ids_are_indexed() {
+    let mut copies = CopyIndex::default();
+    let mut insert_batch = |first_id: u8, origin| {
+        let batch = build_batch(&[(0, first_id), (0, first_id + 1)]);
+        copies.insert_batch(&batch, get_origin(origin))
+    };
+    let holders = [0, 2, 4, 6].map(|first_id| insert_batch(first_id, 0));
+    let resubmitted = [7, 9, 11].map(|first_id| insert_batch(first_id, 1));
+    assert_eq!(copies.get_body_count(), 3);
+    for holder in [holders[3], resubmitted[0]] {
+        assert_eq!(copies.get_repeats(Some(holder)).len(), 1);
+    }
+}
+
+#[test]
 fn a_duplicate_in_a_block_exposes_the_repeats_of_one_origin() {
     let mut copies = CopyIndex::default();
     let batches = [1, 2, 3].map(|id| build_batch(&[(0, 0), (0, id)]));

@@ -54,8 +54,8 @@ impl Layout {
     /// Appends the layout of bytes that start at `offset`.
     fn append_layout(&mut self, other: &Self, offset: usize) {
         let (run_count, transfer_count) = (self.runs.len() as u32, self.transfers.len() as u32);
-        for &(debtor, end) in &other.debtor_ends {
-            self.extend_debtor(debtor, transfer_count + end);
+        for &(debtor, end, ids) in &other.debtor_ends {
+            self.extend_debtor(debtor, transfer_count + end, ids);
         }
         (self.transfers).extend(other.transfers.iter().map(|location| TransferLocation {
             offset: location.offset + offset as u32,
