@@ -54,6 +54,7 @@ class Domain(Enum):
     APPROVAL = "delmora/v2/approval"
     INITIAL_SETTLEMENT = "delmora/v4/initial-settlement"
     AGENT_RECORD = "delmora/v4/agent-record"
+    POST_DATED_TIMES = "delmora/v4/post-dated-times"
     ACCOUNT = "delmora/v4/account"
 
     @property

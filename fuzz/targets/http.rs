@@ -2,7 +2,6 @@
 //! on a loopback port. No request may cause a panic or a 500 response.
 #![no_main]
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -25,8 +24,8 @@ static BLOCK: LazyLock<Arc<FinalizedBlock>> = LazyLock::new(|| Arc::new(build_ex
 struct HaltedBackend;
 
 impl ChainReader for HaltedBackend {
-    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        BTreeMap::new()
+    fn get_post_dated_times(&self) -> LocalPostDatedTimes {
+        LocalPostDatedTimes::default()
     }
 
     fn look_up_transfers(

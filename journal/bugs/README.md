@@ -26,7 +26,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB2](kb2-floods-starve-banks.md) | Floods starved honest banks | Fixed † | Small banks' p99 in `saturation` is 7.2 s instead of 4.0; new known misses; more resubmissions |
 | [KB3](kb3-listed-validators-clear-an-id.md) | Two validators' statuses cleared an id | Fixed | With at most `f` listed, 200,000 rows take 22.2 s instead of 14.5 |
 | [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Fixed in version 4; see KB405 | [That of version 4](../version-4-cost.md) |
-| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Partly fixed: open after a state sync | Such a member migrates before its next dated id |
+| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Fixed; a limit until the chain has the reports | Such a member migrates before its next dated id. Each upgraded validator reads its blocks once |
 | [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Fixed in version 4 | That of KB4; a recurring reference needs its period |
 | [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Fixed in version 4 † | One marker for each batch |
 | [KB7](kb7-repeat-without-id.md) | A repeat without `--id` paid twice | Fixed | `--config` needs `--id` |

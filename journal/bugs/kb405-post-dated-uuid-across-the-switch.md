@@ -1,6 +1,6 @@
 # KB405: a post-dated UUIDv7 of version 3 is paid again before its member migrates
 
-Found by a model in the design of version 4. Fixed for validators that executed the slot. **Open after a state sync;** see the last section.
+Found by a model in the design of version 4. Fixed in two steps: at admission, and then in the ledger (the last section, which replaces "the remainder").
 
 **Cause.** Version 3 ignores a UUIDv7's time, and forgets the id a window after its use. If that time lies after the switch, version 4 sees a dated id in its range without an entry.
 
@@ -38,7 +38,34 @@ A model tester's run on real processes found that the fix covered only admission
 ## After a state sync
 
 The remainder was first filed as a limit, which was wrong for one of its cases. A model tester then paid such an id twice with only honest validators, in one of three runs: a validator that was wiped after the switch
-had state-synced, lacked the record, and admitted what two others had refused. That validator can know that it skipped slots of version 3. Neither remedy is built:
+had state-synced, lacked the record, and admitted what two others had refused.
 
-- It refuses the dated ids of unmigrated members with `overloaded` while it lacks the record. Their banks then move, but stall once all their validators have been replaced.
-- It takes the record from a quorum of peers with the state, as the highest time for each member. A faulty peer can then only force a member to migrate, and a validator without the record must say so.
+| Option | Why not |
+|---|---|
+| Refuse the dated ids of unmigrated members while the record is missing | Alone, it stalls banks whose validators were all replaced, until those have restored the whole history |
+| Take the record from peers with the state, as the `f + 1`-th lowest of their times | A new exchange, which an observer cannot count, and a faulty origin could still skip the check |
+| Put the record into the change that sets the version | Version 3 goes on paying such ids between the proposal and the switch |
+| Voters refuse such batches | Validators without the record could not vote |
+| The ledger refuses all dated ids of unmigrated members until it has the record | Every bank stalls at the switch, for as long as the slowest scans take |
+
+**Fix: the chain agrees on the record (I7).** The earlier argument, that no rule of the ledger is possible, overlooked that validators can supply what the state lacks. After the switch each validator with an exact record
+signs it in a governance record. `f + 1` equal reports of one set enter the identity state, and execution then gives `unmigrated`. A state sync brings the record under the chain hash, so its source can neither lack nor forge it, and a faulty origin pays nothing.
+A faulty report is never equal to `f + 1`, so it cannot force a member to migrate either.
+
+Equal reports need exact records. So the index lists the slots that it skipped, and all that release 0.4.0 inserted, and reads their blocks as they are restored. The scan ends with the agreement. If all validators were replaced before the switch, the first `f + 1` that have
+restored the history end the wait. Before the agreement:
+
+| Validator | Admission in version 4 | Lookup, absence of the whole id | `post_dated_until_ms` |
+|---|---|---|---|
+| Exact record | `unmigrated` up to the time | `indeterminate`, not attested | The time |
+| Upgraded, and still scanning | The same by the wider record of 0.4.0; `overloaded` for other ids from before the upgrade | The same for both | The wider time |
+| Skipped slots | `overloaded` for all dated ids of unmigrated members, except imports | The same for all | `2^48 - 1` |
+
+The last column was a second hole, under version 3: the client took the first validator's answer, and one that had state-synced stated no time. The client now waits for one that knows it, and otherwise checks the statement.
+
+**What remains** is the time until the agreement, in which the ledger still behaves like version 3. A faulty origin can use it, and so can a validator that state-synced under 0.4.0, if its index shows neither a gap nor foreign history and its scan is unfinished.
+That index equals one that never skipped a slot. Distrusting all of them would stop the dated ids of every network that switches before its scans end: a year at 15,000 transfers a second takes about ten days at 6.5 ms a block (calculated). Validators of 0.4.0 run only version 3.
+
+**Costs.** That scan, once for each upgraded validator, and one record for each validator at the switch. Beyond 5,000 members with post-dated ids, all other members share one time. A chain that starts in version 4 keeps its encoding.
+
+**Tests.** `a_post_dated_id_of_version_3_is_refused_after_a_state_sync`, `false_reports_do_not_count_and_a_faulty_origin_cannot_repeat_a_post_dated_id`, `a_post_dated_uuid_v7_is_not_paid_again_through_validators_that_skipped_its_slot`, and on real storage `crates/storage/tests/storage/post_dated_ids.rs`.

@@ -68,6 +68,7 @@ class Chain:
                     label, f"slot {slot}: {name} contradicts the earlier blocks or proofs"
                 )
         self.ledger.apply_transfers(block, checked, start_ms)
+        self.ledger.count_post_dated_reports(slot, checked.records, self.history.get_configuration(slot))
         configurations = (self.history.get_latest_configuration(slot - 1), latest)
         self.ledger.settlement.end_slot(block, checked.records, configurations, start_ms)
         self.ledger.append_statement_steps(block, checked.statement_steps, latest.members, checked.salt)

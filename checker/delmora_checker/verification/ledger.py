@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from ..configuration import ConfigurationHistory
+from ..configuration import Configuration, ConfigurationHistory, is_valid_signature
 from ..encodings import INDEX_UPDATE, KEY_BYTES, Domain, FinalizedBlock, Outcome, compute_hash
 from ..execution import EMPTY_STATEMENT_HEAD, advance_statement_head, compute_statements_root
 from ..identity import (
@@ -18,12 +18,14 @@ from ..identity import (
     Marker,
     compute_range_ms,
     get_id_kind,
+    get_id_time_ms,
 )
 from .blocks import CANDIDATE, CheckedBlock, Payment
 from .report import Report
 from .settlement import Settlement
 
 APPLICATION = struct.Struct(">Q16sQQ")
+POST_DATED_TAG = b"\x05"
 # A slot above every real one.
 NO_SLOT = 2**64
 # What the index has in place of the fingerprint of a payment that was over its cap.
@@ -69,6 +71,11 @@ class Ledger:
         self.import_counts: Counter[bytes] = Counter()
         # For each member that needs a migration, the slot of its #MI or NO_SLOT.
         self.migration_slots: dict[bytes, int] = {}
+        # For each member, the latest time of a UUIDv7 that was paid over a window before that time.
+        self.post_dated_times_ms: dict[bytes, int] = {}
+        # The validators that have reported each list of such times, and whether f + 1 have reported one.
+        self.post_dated_reporters: dict[bytes, set[int]] = defaultdict(set)
+        self.has_post_dated_rule = False
         self.statements: dict[int, list[StatementEntry]] = defaultdict(list)
         self.salt_seed: bytes | None = None
 
@@ -81,8 +88,25 @@ class Ledger:
         return entries[index - 1].head if index else EMPTY_STATEMENT_HEAD
 
     def needs_migration(self, key: bytes, slot: int) -> bool:
-        """Whether the id of `key` is refused as `unmigrated` after the replayed transfers of `slot`."""
-        return self.migration_slots.get(key[:4], 0) > slot and get_id_kind(key) == IdKind.PERMANENT
+        """Whether the id of `key` can be refused as `unmigrated` after the replayed transfers of `slot`."""
+        if self.migration_slots.get(key[:4], 0) <= slot:
+            return False
+        if (time_ms := get_id_time_ms(key)) is None:
+            return get_id_kind(key) == IdKind.PERMANENT
+        return time_ms <= self.post_dated_times_ms.get(key[:4], -1)
+
+    def count_post_dated_reports(self, slot: int, records: list[bytes], configuration: Configuration) -> None:
+        """Follows the transfers of `slot`, which runs under `configuration`."""
+        for record in records:
+            if record[:1] != POST_DATED_TAG or slot < self.version_4_slot:
+                continue
+            validator, times, signature = int.from_bytes(record[1:3]), record[3:-64], record[-64:]
+            keys, all_reporters = configuration.validator_keys, self.post_dated_reporters
+            message = configuration.encode_signed_message(Domain.POST_DATED_TIMES, times)
+            is_first = all(validator not in reporters for reporters in all_reporters.values())
+            if is_first and is_valid_signature(keys.get(validator), message, signature):
+                all_reporters[times].add(validator)
+                self.has_post_dated_rule |= len(all_reporters[times] & keys.keys()) > (len(keys) - 1) // 3
 
     def is_over_quota(self, key: bytes, *, is_marker: bool) -> bool:
         """Uses the count after all replayed transfers, which never falls."""
@@ -147,13 +171,17 @@ class Ledger:
                 updates.extensions.append(INDEX_UPDATE.pack(key, entry.slot, entry.fingerprint, last_ms))
             return Outcome.DUPLICATE if entry.fingerprint == fingerprint else Outcome.CONFLICT
         if slot >= self.version_4_slot:
-            if self.needs_migration(key, slot):
+            is_import = marker is not None and marker.code == IMPORT
+            is_exempt = get_id_kind(key) == IdKind.DATED and (is_import or not self.has_post_dated_rule)
+            if self.needs_migration(key, slot) and not is_exempt:
                 return Outcome.UNMIGRATED
             if self.is_over_quota(key, is_marker=marker is not None):
                 return Outcome.OVER_QUOTA
             if marker and marker.code == IMPORT and not self._import_ids(key, marker, start_ms, updates):
                 return Outcome.OVER_QUOTA
             self.id_counts[key[:4]] += retain_until_ms == PERMANENT_MS
+        elif (time_ms := get_id_time_ms(key)) is not None and time_ms > retain_until_ms:
+            self.post_dated_times_ms[key[:4]] = max(time_ms, self.post_dated_times_ms.get(key[:4], 0))
         self._add_application(key, slot, candidate[KEY_BYTES:])
         updates.new_entries.append(candidate[: INDEX_UPDATE.size])
         if marker:

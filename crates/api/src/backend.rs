@@ -1,6 +1,5 @@
 //! The interface between the HTTP API and the validator runtime.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_mempool::Run;
@@ -9,8 +8,8 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot, SlotSummary, StatementHead,
-    Transfer, TransferKey,
+    IndexEntry, LocalPostDatedTimes, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot,
+    SlotSummary, StatementHead, Transfer, TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -56,9 +55,9 @@ pub trait ChainReader: Send + Sync + 'static {
         None
     }
 
-    /// Returns for each member a time that no *post-dated* id exceeds: a UUIDv7 that an earlier
-    /// protocol version paid so long before its time that the index forgets it within its range.
-    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64>;
+    /// Returns what this validator knows about the post-dated ids (I7). It covers at least the slots of
+    /// an earlier [`Self::get_chain_state`].
+    fn get_post_dated_times(&self) -> LocalPostDatedTimes;
 
     /// Answers from the index and from the entries that have left it, in order.
     fn look_up_history(&self, queries: &[HistoryQuery])

@@ -25,7 +25,8 @@ impl RecordThrottle {
             GovernanceRecord::Change { .. } => Author::Quorum,
             GovernanceRecord::Settlement { .. } => Author::SettlementAgent,
             GovernanceRecord::Suspension { member, .. } => Author::Member(member),
-            GovernanceRecord::Validator { validator, .. } => Author::Validator(validator),
+            GovernanceRecord::Validator { validator, .. }
+            | GovernanceRecord::PostDatedTimes { validator, .. } => Author::Validator(validator),
         };
         let (latest_slot, authors) = &mut *self.0.lock();
         if *latest_slot < slot {

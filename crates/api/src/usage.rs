@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 
 use delmora_types::api::{IdentityUsage, MemberUsage};
-use delmora_types::{FinalizedBlock, IdKind, IdLimits, MemberId, Slot};
+use delmora_types::{FinalizedBlock, IdKind, IdLimits, MemberId, PostDatedTimes, Slot};
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -78,8 +78,14 @@ impl UsageTracker {
 
     /// Returns the usage of the members that `is_listed` selects.
     pub fn build_report(&self, is_listed: impl Fn(MemberId) -> bool) -> IdentityUsage {
-        let post_dated_times_ms = self.reader.get_post_dated_times_ms();
-        let (tip, recent) = (self.reader.get_chain_state(), self.recent_ids.lock());
+        let tip = self.reader.get_chain_state();
+        let (local, recent) = (self.reader.get_post_dated_times(), self.recent_ids.lock());
+        let find_post_dated_time_ms = |member| match tip.get_post_dated_times() {
+            Some(agreed) => agreed.get_time_ms(member),
+            None => (local.unknown_through_ms)
+                .filter(|time_ms| *time_ms == PostDatedTimes::MAX_TIME_MS)
+                .or(local.times.get_time_ms(member)),
+        };
         let configuration = tip.get_configuration();
         let period_ms =
             (recent.buckets.front()).map_or(0, |(start_ms, _)| recent.last_timestamp_ms - start_ms);
@@ -100,7 +106,7 @@ impl UsageTracker {
                 is_migrated: used.is_some_and(|used| used.is_migrated),
                 recent_count: counts.sum(),
                 remaining_seconds: None,
-                post_dated_until_ms: post_dated_times_ms.get(&member).copied(),
+                post_dated_until_ms: find_post_dated_time_ms(member),
             };
             if row.recent_count > 0 && period_ms > 0 {
                 let free_count = limits.get_payment_limit().saturating_sub(row.count);

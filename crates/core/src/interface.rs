@@ -9,8 +9,8 @@ use delmora_types::api::Impairment;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, PermanentRecord, SignatureSet,
-    Slot, ValidatorIndex,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, PermanentRecord, PostDatedTimes,
+    SignatureSet, Slot, ValidatorIndex,
 };
 
 use crate::message::SyncRequest;
@@ -98,6 +98,8 @@ pub struct GapReport {
     pub has_all_history: bool,
     /// Every block has been read intact since the validator set of this configuration took over.
     pub verified_configuration: u64,
+    /// The exact times, once version 4 is in force and until the chain has agreed on them (I7).
+    pub post_dated_times: Option<PostDatedTimes>,
 }
 
 /// Work for the driver. V1 is enforced inside the core: an action that depends on a record

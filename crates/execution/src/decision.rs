@@ -1,13 +1,12 @@
 //! The outcome of one transfer (I1 to I4, N2).
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use delmora_types::mutation::WindowMutation;
 use delmora_types::settlement::CapCheck;
 use delmora_types::{
-    ChainState, Fingerprints, IdKind, IdRules, IdentityState, IndexEntry, Marker, MemberId,
-    Outcome, TransferRef,
+    ChainState, Fingerprints, IdKind, IdRules, IdentityState, IndexEntry, LocalPostDatedTimes,
+    Marker, Outcome, PostDating, TransferRef,
 };
 
 use crate::legacy;
@@ -58,9 +57,15 @@ pub(crate) fn decide_id(
         return entry.classify_repeat(&get_fingerprints());
     }
     let key = transfer.get_key();
-    let Some(identity) = identity.filter(|_| key.get_kind() != IdKind::Dated) else {
+    let Some(identity) = identity else {
         return Outcome::get_success(transfer);
     };
+    if key.get_kind() == IdKind::Dated {
+        return match identity.may_be_post_dated(&key) && !is_import(transfer) {
+            true => Outcome::Unmigrated,
+            false => Outcome::get_success(transfer),
+        };
+    }
     let (member, limits) = (
         identity.get_member(key.debtor_member),
         identity.get_limits(key.debtor_member),
@@ -116,14 +121,20 @@ pub fn decide_transfer(
     })
 }
 
-/// Returns whether a block could apply `transfer` although an earlier protocol version may have paid its
-/// dated id. Not every validator has `post_dated_times_ms`, so only admission can apply this rule.
-pub fn may_repeat_post_dated_id(
+/// The imports of a migration have dated ids themselves.
+fn is_import(transfer: TransferRef<'_>) -> bool {
+    matches!(transfer.get_marker(), Some(Marker::Import(_)))
+}
+
+/// Returns whether an earlier protocol version may have paid and forgotten the id of `transfer`. Until
+/// the chain has agreed on the post-dated times, only admission applies I7, by the `local` ones.
+pub fn classify_post_dating(
     state: &ChainState,
     transfer: TransferRef<'_>,
-    post_dated_times_ms: &BTreeMap<MemberId, u64>,
-) -> bool {
-    (state.get_absence_rules()).is_some_and(|rules| rules.may_be_post_dated(&transfer.get_key(), post_dated_times_ms))
-    // The imports of the migration have dated ids themselves.
-            && !matches!(transfer.get_marker(), Some(Marker::Import(_)))
+    local: &LocalPostDatedTimes,
+) -> PostDating {
+    (state.get_absence_rules())
+        .map(|rules| rules.classify_post_dating(&transfer.get_key(), local))
+        .filter(|post_dating| *post_dating != PostDating::Excluded && !is_import(transfer))
+        .unwrap_or(PostDating::Excluded)
 }

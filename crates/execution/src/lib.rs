@@ -9,5 +9,5 @@ mod legacy;
 mod memory_ledger;
 
 pub use block::execute_block;
-pub use decision::{decide_transfer, get_validity_ms, may_repeat_post_dated_id};
+pub use decision::{classify_post_dating, decide_transfer, get_validity_ms};
 pub use memory_ledger::MemoryLedger;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use delmora_types::mutation::WindowMutation;
 use delmora_types::{
-    CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, MemberId, TransferKey,
+    CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, IndexUpdate,
+    LocalPostDatedTimes, MemberId, PostDatedTimes, TransferKey,
 };
 
 use crate::block::execute_block;
@@ -16,6 +17,7 @@ pub struct MemoryLedger {
     pub state: ChainState,
     /// The latest entry of every applied key, also after its retention.
     pub index: HashMap<TransferKey, IndexEntry>,
+    post_dated_times_ms: BTreeMap<MemberId, u64>,
 }
 
 impl MemoryLedger {
@@ -24,29 +26,33 @@ impl MemoryLedger {
         Self {
             state: ChainState::from_genesis(genesis),
             index: HashMap::new(),
+            post_dated_times_ms: BTreeMap::new(),
         }
     }
 
     /// Returns each member's latest time of a UUIDv7 whose entry ends before its range does.
-    pub fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        let parameters = self.state.get_configuration().get_parameters();
-        let mut times_ms = BTreeMap::new();
-        for (key, entry) in &self.index {
-            if key.is_post_dated(entry, parameters.get_deduplication_window_ms()) {
-                let latest_ms = times_ms.entry(key.debtor_member).or_default();
-                *latest_ms = key.get_time_ms().unwrap_or(0).max(*latest_ms);
-            }
+    pub fn get_post_dated_times(&self) -> LocalPostDatedTimes {
+        LocalPostDatedTimes {
+            times: PostDatedTimes::new(self.post_dated_times_ms.clone()),
+            unknown_through_ms: None,
         }
-        times_ms
     }
 
     /// Executes the verified block of the next slot.
     pub fn append_block(&mut self, certified: CertifiedBlock) -> FinalizedBlock {
         let Ok(executed) = execute_block(&self.state, &certified.block, &self.index);
         let finalized = executed.to_finalized(certified.certificate);
-        let updates = executed.index_updates.into_iter();
-        self.index
-            .extend(updates.map(|update| (update.key, update.entry)));
+        let parameters = executed.state.get_configuration().get_parameters();
+        for IndexUpdate { key, entry } in executed.index_updates {
+            if key.is_post_dated(&entry, parameters.get_deduplication_window_ms()) {
+                let latest_ms = self
+                    .post_dated_times_ms
+                    .entry(key.debtor_member)
+                    .or_default();
+                *latest_ms = key.get_time_ms().unwrap_or(0).max(*latest_ms);
+            }
+            self.index.insert(key, entry);
+        }
         if WindowMutation::DropEntryByTimestamp.is_enabled() {
             let timestamp_ms = certified.block.get_header().timestamp_ms;
             self.index

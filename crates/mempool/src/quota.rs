@@ -47,6 +47,7 @@ pub enum Overload {
     Window,
     Verification,
     Configuration,
+    History,
 }
 
 impl Overload {
@@ -57,6 +58,9 @@ impl Overload {
             Self::Verification => "it has waited 2 s for its signature check",
             Self::Window => "the member's window is full",
             Self::Configuration => "the configuration has changed",
+            Self::History => {
+                "this validator has not yet read the slots before protocol version 4, and the member has not migrated"
+            }
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The runtime as the HTTP API sees it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter};
@@ -16,8 +15,8 @@ use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::parallel::run_serially;
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot, SlotSummary, StatementHead,
-    Transfer, TransferKey,
+    IndexEntry, LocalPostDatedTimes, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot,
+    SlotSummary, StatementHead, Transfer, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -81,8 +80,8 @@ impl ChainReader for RuntimeBackend {
         self.state.reader.find_cached_entries(keys)
     }
 
-    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        self.state.reader.get_post_dated_times_ms()
+    fn get_post_dated_times(&self) -> LocalPostDatedTimes {
+        self.state.reader.get_post_dated_times()
     }
 
     fn look_up_history(

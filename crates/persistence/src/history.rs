@@ -6,7 +6,8 @@ use delmora_core::message::{SyncContent, SyncPayload, SyncReply, SyncRequest};
 use delmora_core::{CheckScope, GapReport, History, Message, Restoration, build_sync_reply};
 use delmora_storage::{LedgerReader, Result};
 use delmora_types::{
-    Assertion, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot, SlotCommitment,
+    Assertion, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, PostDatedTimes, Slot,
+    SlotCommitment,
 };
 
 /// The history in a ledger. Storage itself reports why a read fails.
@@ -115,7 +116,21 @@ pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
             && reader.get_log_statistics().missing_record_count == 0
             && !has_unreadable_blocks,
         verified_configuration: reader.get_verified_configuration(),
+        post_dated_times: find_reportable_times(reader),
     }
+}
+
+fn find_reportable_times(reader: &LedgerReader) -> Option<PostDatedTimes> {
+    if reader
+        .get_state()
+        .get_identity()?
+        .get_post_dated_times()
+        .is_some()
+    {
+        return None;
+    }
+    let local = reader.get_post_dated_times();
+    local.unknown_through_ms.is_none().then_some(local.times)
 }
 
 /// Returns what the check of `assertion` would read, without I/O.

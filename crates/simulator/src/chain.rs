@@ -8,8 +8,8 @@ use delmora_core::message::build_coin_message;
 use delmora_execution::MemoryLedger;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, IdentityState, IndexEntry, LeaderSchedule, PermanentRecord, Slot, TransferKey,
-    ValidatorIndex, View,
+    Hash, IdentityState, IndexEntry, LeaderSchedule, PermanentRecord, PostDatedTimes, Slot,
+    TransferKey, ValidatorIndex, View,
 };
 
 use crate::Verdict;
@@ -97,6 +97,10 @@ impl Chain {
 
     pub fn get_leaders(&self) -> &LeaderSchedule {
         self.ledger.state.get_leaders()
+    }
+
+    pub fn get_post_dated_times(&self) -> PostDatedTimes {
+        self.ledger.get_post_dated_times().times
     }
 
     pub fn get_applied_count(&self) -> usize {

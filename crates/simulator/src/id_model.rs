@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use delmora_types::{
-    AbsenceClaim, FinalizedBlock, Fingerprints, Hash, IdLimits, IdentityState, ImportedId, Marker,
-    MemberId, Outcome, TransferKey, TransferRef,
+    AbsenceClaim, FinalizedBlock, Fingerprints, Hash, IdentityState, ImportedId, Marker, MemberId,
+    Outcome, TransferKey, TransferRef,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -27,6 +27,8 @@ struct MemberRecord {
     needs_migration: bool,
     count: u64,
     import_count: u64,
+    /// The latest time of a UUIDv7 that version 3 paid over a window before that time.
+    post_dated_until_ms: Option<u64>,
     /// What version 3 paid and no import has named yet, by id. Only the last use matters.
     unimported: BTreeMap<[u8; 16], ImportedId>,
 }
@@ -125,9 +127,8 @@ impl IdModel {
             );
         }
         for (transfer, outcome) in finalized.iter_outcomes() {
-            let limits = identity.get_limits(transfer.get_debtor_member());
             require!(
-                self.allows_outcome(transfer, outcome, timestamp_ms, limits),
+                self.allows_outcome(transfer, outcome, timestamp_ms, identity),
                 ExactlyOnce,
                 "slot {slot}, stamped {timestamp_ms}, gives {outcome:?} to {:?}",
                 transfer.to_body()
@@ -149,9 +150,10 @@ impl IdModel {
             let (key, range_ms) = (transfer.get_key(), self.get_range_ms(transfer.get_id()));
             let record = self.ids.entry(key).or_default();
             record.is_known = true;
-            // The stated limit: only its import closes a UUIDv7 that was paid over a window before its time.
-            record.is_closed |=
-                read_time_ms(key.id).is_none_or(|time_ms| time_ms <= timestamp_ms + self.window_ms);
+            // Until the chain has agreed on the post-dated times, a faulty origin can repeat such an id.
+            let post_dated_ms =
+                read_time_ms(key.id).filter(|time_ms| *time_ms > timestamp_ms + self.window_ms);
+            record.is_closed |= post_dated_ms.is_none();
             if finalized.execution.is_none() {
                 continue;
             }
@@ -161,6 +163,7 @@ impl IdModel {
                 .needs_migration = true;
             let debtor = self.members.entry(key.debtor_member).or_default();
             debtor.needs_migration = true;
+            debtor.post_dated_until_ms = debtor.post_dated_until_ms.max(post_dated_ms);
             if range_ms
                 .is_none_or(|(first_ms, last_ms)| !(first_ms..=last_ms).contains(&timestamp_ms))
             {
@@ -182,8 +185,9 @@ impl IdModel {
         transfer: TransferRef<'_>,
         outcome: Outcome,
         timestamp_ms: u64,
-        limits: IdLimits,
+        identity: &IdentityState,
     ) -> bool {
+        let limits = identity.get_limits(transfer.get_debtor_member());
         let (key, range_ms) = (transfer.get_key(), self.get_range_ms(transfer.get_id()));
         let deadline_ms = match transfer.get_expires_at_ms() {
             0 => range_ms.map_or(0, |(_, last_ms)| last_ms),
@@ -205,7 +209,15 @@ impl IdModel {
         }
         let is_reserved =
             read_version(key.id) == Some(8) && key.id.starts_with(&[0xde, 0x10, 0x4a, 0x04]);
-        if range_ms.is_none() && !is_reserved && member.needs_migration {
+        let needs_import = match read_time_ms(key.id) {
+            None => !is_reserved,
+            time_ms => {
+                identity.get_post_dated_times().is_some()
+                    && time_ms <= member.post_dated_until_ms
+                    && !matches!(transfer.get_marker(), Some(Marker::Import(_)))
+            }
+        };
+        if needs_import && member.needs_migration {
             return outcome == Outcome::Unmigrated;
         }
         let (success, eighths) = match transfer.is_marker() {

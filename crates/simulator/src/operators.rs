@@ -196,6 +196,11 @@ impl Simulation {
         self.chain.get_state(self.get_tip()).get_governance()
     }
 
+    /// Returns whether the ledger applies I7 after [`Self::get_tip`].
+    pub fn has_agreed_post_dated_times(&self) -> bool {
+        (self.chain.get_state(self.get_tip()).get_post_dated_times()).is_some()
+    }
+
     /// Returns the validators of the latest configuration.
     pub fn get_latest_validators(&self) -> ValidatorSet {
         self.get_governance()

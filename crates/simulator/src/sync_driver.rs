@@ -38,6 +38,11 @@ impl Simulation {
                 true => configuration.get_number(),
                 false => 0,
             },
+            post_dated_times: (self.chain.get_state(disk.archive_tip).get_identity())
+                .filter(|identity| {
+                    identity.get_post_dated_times().is_none() && disk.model_gaps.is_empty()
+                })
+                .map(|_| self.chain.get_post_dated_times()),
         }
     }
 

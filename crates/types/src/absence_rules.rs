@@ -2,10 +2,11 @@
 //!
 //! The API and the validators that attest its claims both follow these rules.
 
-use std::collections::BTreeMap;
-
 use crate::mutation::WindowMutation;
-use crate::{AbsenceClaim, HistoryQuery, IdKind, IdentityState, IndexEntry, MemberId, TransferKey};
+use crate::{
+    AbsenceClaim, HistoryQuery, IdKind, IdentityState, IndexEntry, LocalPostDatedTimes, MemberId,
+    PostDating, TransferKey,
+};
 
 /// What must not have a claim's key, besides the index, for the claim to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,17 +75,24 @@ impl<'a> AbsenceRules<'a> {
     }
 
     /// Returns whether an earlier version may have paid the dated id `key` so long before its range that
-    /// the index has forgotten it. Such an id is at most its member's time in `post_dated_times_ms`.
-    pub fn may_be_post_dated(
+    /// the index has forgotten it. `local` counts only until the chain has agreed on the times (I7).
+    pub fn classify_post_dating(
         &self,
         key: &TransferKey,
-        post_dated_times_ms: &BTreeMap<MemberId, u64>,
-    ) -> bool {
-        (post_dated_times_ms.get(&key.debtor_member)).is_some_and(|latest_ms| {
-            key.get_time_ms()
-                .is_some_and(|time_ms| time_ms <= *latest_ms)
-                && !self.is_migrated(key)
-        })
+        local: &LocalPostDatedTimes,
+    ) -> PostDating {
+        let agreed = self.identity.get_post_dated_times();
+        let is_unknown = agreed.is_none()
+            && (key.get_time_ms()).is_some_and(|time_ms| Some(time_ms) <= local.unknown_through_ms);
+        let post_dating = match agreed.unwrap_or(&local.times).covers_key(key) {
+            true => PostDating::Possible,
+            false if is_unknown => PostDating::Unknown,
+            false => return PostDating::Excluded,
+        };
+        match self.is_migrated(key) {
+            true => PostDating::Excluded,
+            false => post_dating,
+        }
     }
 
     /// Returns whether the member of `key` has imported its earlier ids.

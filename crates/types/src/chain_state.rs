@@ -20,8 +20,8 @@ use crate::{
     AbsenceClaim, AbsenceRules, Block, ChainLink, CommitCertificate, Configuration, Error,
     ExecutionRecord, ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header,
     HistoryQuery, IdRules, IdentityState, IndexEntry, IndexUpdate, LeaderSchedule, MemberId,
-    Outcome, PermanentLog, PermanentRecord, Result, Slot, SlotCommitment, StatementHead,
-    StatementTree, codec,
+    Outcome, PermanentLog, PermanentRecord, PostDatedTimes, Result, Slot, SlotCommitment,
+    StatementHead, StatementTree, codec,
 };
 
 /// The stored and transferred form of a [`ChainState`].
@@ -369,6 +369,18 @@ impl ChainState {
                     (record, signature),
                 )
             }
+            GovernanceRecord::PostDatedTimes {
+                validator,
+                times,
+                signature,
+            } => {
+                let identity = self
+                    .get_identity()
+                    .ok_or_else(|| Error::reject_field("record", "it needs protocol version 4"))?;
+                (identity.post_dated)
+                    .check_report(self.get_configuration(), (*validator, times, signature))
+                    .map(drop)
+            }
             _ => Ok(()),
         }
     }
@@ -408,6 +420,11 @@ impl ChainState {
     /// The members' counts and limits, or `None` unless the next slot runs protocol version 4.
     pub fn get_identity(&self) -> Option<&IdentityState> {
         self.identity.as_ref()
+    }
+
+    /// See [`IdentityState::get_post_dated_times`].
+    pub fn get_post_dated_times(&self) -> Option<&PostDatedTimes> {
+        self.get_identity()?.get_post_dated_times()
     }
 
     /// The caps, totals and cycles, or `None` in a network without terms of settlement.
@@ -599,6 +616,7 @@ impl ChainState {
             let update_identity = || {
                 let identity = identity.as_mut()?;
                 (operations.iter()).for_each(|operation| identity.execute_operation(operation));
+                identity.execute_records(self.get_configuration(), block);
                 identity.append_block(block, &outcomes, &extensions, &updates)
             };
             let hash_updates =

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::governance::Operation;
+use crate::governance::{GovernanceRecord, Operation};
+use crate::post_dated::PostDatedState;
 use crate::{
-    Block, ChainLink, CoverageClaim, Hash, IdKind, IndexEntry, IndexUpdate, Marker, MemberId,
-    Outcome, Parameters, Slot, StatementTree, TransferKey, TransferRef, codec,
+    Batch, Block, ChainLink, Configuration, CoverageClaim, Hash, IdKind, IndexEntry, IndexUpdate,
+    Marker, MemberId, Outcome, Parameters, PostDatedTimes, Slot, StatementTree, TransferKey,
+    TransferRef, ValidatorIndex, codec,
 };
 
 /// Precedes the state in a snapshot. It differs from the salt's marker and from any list's length.
@@ -129,7 +131,7 @@ impl PermanentLog {
 }
 
 /// The state that decides permanent ids. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IdentityState {
     /// The first slot of protocol version 4.
     pub first_slot: Slot,
@@ -141,6 +143,44 @@ pub struct IdentityState {
     pub log: PermanentLog,
     /// An absent member is [`MemberIdentity::NEW`].
     members: Arc<BTreeMap<MemberId, MemberIdentity>>,
+    /// Only a chain that began before version 4 encodes it.
+    pub(crate) post_dated: Arc<PostDatedState>,
+}
+
+fn build_initial_post_dated_state(first_slot: Slot) -> PostDatedState {
+    match first_slot {
+        Slot(1) => PostDatedState::Agreed(PostDatedTimes::default()),
+        _ => PostDatedState::Open(BTreeMap::new()),
+    }
+}
+
+impl BorshSerialize for IdentityState {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.first_slot, self.switch_ms, self.default_limits).serialize(writer)?;
+        (self.log, &self.members).serialize(writer)?;
+        match self.first_slot {
+            Slot(1) => Ok(()),
+            _ => self.post_dated.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for IdentityState {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (first_slot, switch_ms, default_limits, log, members) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            first_slot,
+            switch_ms,
+            default_limits,
+            log,
+            members,
+            post_dated: Arc::new(match first_slot {
+                Slot(1) => build_initial_post_dated_state(first_slot),
+                _ => PostDatedState::deserialize_reader(reader)?,
+            }),
+        })
+    }
 }
 
 impl IdentityState {
@@ -167,6 +207,38 @@ impl IdentityState {
             },
             log: PermanentLog::EMPTY,
             members: Arc::new(active.map(|(member, _)| (*member, unmigrated)).collect()),
+            post_dated: Arc::new(build_initial_post_dated_state(link.slot.next())),
+        }
+    }
+
+    /// Returns the bounds on the post-dated ids, once the chain has agreed on them (I7).
+    #[inline]
+    pub fn get_post_dated_times(&self) -> Option<&PostDatedTimes> {
+        match &*self.post_dated {
+            PostDatedState::Agreed(times) => Some(times),
+            PostDatedState::Open(_) => None,
+        }
+    }
+
+    /// Returns whether the ledger refuses the dated id `key` until its member has migrated (I7).
+    #[inline]
+    pub fn may_be_post_dated(&self, key: &TransferKey) -> bool {
+        (self.get_post_dated_times()).is_some_and(|times| times.covers_key(key))
+            && !self.get_member(key.debtor_member).is_migrated
+    }
+
+    /// Returns whether the chain waits for the post-dated times, and lacks the report of `validator`.
+    pub fn is_post_dated_report_due(&self, validator: ValidatorIndex) -> bool {
+        self.post_dated.is_report_due(validator)
+    }
+
+    /// Counts the reports of post-dated times in `block`, which runs under `configuration`.
+    pub(crate) fn execute_records(&mut self, configuration: &Configuration, block: &Block) {
+        if self.get_post_dated_times().is_none() {
+            let records = block.get_batches().iter().filter_map(Batch::get_record);
+            for record in records.flat_map(GovernanceRecord::decode) {
+                Arc::make_mut(&mut self.post_dated).execute_record(configuration, record);
+            }
         }
     }
 

@@ -44,6 +44,7 @@ mod outcomes;
 pub mod parallel;
 mod parameters;
 pub mod pem;
+mod post_dated;
 mod primitives;
 mod receipt;
 pub mod salt;
@@ -95,6 +96,7 @@ pub use marker::{ImportedId, Marker};
 pub use merkle::Sibling;
 pub use outcomes::{Outcome, OutcomeProof, SkippedTransfer};
 pub use parameters::Parameters;
+pub use post_dated::{LocalPostDatedTimes, PostDatedTimes, PostDating};
 pub use primitives::{
     Hash, MemberId, PublicKey, Signature, Slot, ValidatorIndex, View, build_signed_message,
 };

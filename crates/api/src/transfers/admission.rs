@@ -218,7 +218,7 @@ impl Admitter {
             reader: &*self.reader,
             tip,
             now_ms: self.get_now_ms(tip),
-            post_dated_times_ms: self.reader.get_post_dated_times_ms(),
+            post_dated_times: self.reader.get_post_dated_times(),
         };
         let now = Instant::now();
         let screen_request = |request: &'a QueuedCandidates| {

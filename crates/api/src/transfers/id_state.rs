@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::{AbsenceClaim, AbsenceRules, ChainState, HistoryQuery, IndexEntry};
+use delmora_types::{AbsenceClaim, AbsenceRules, ChainState, HistoryQuery, IndexEntry, PostDating};
 use tokio::time::Instant;
 
 use super::search::{Finding, read_history, search_index};
@@ -126,9 +126,10 @@ pub(super) async fn find_id_states(
     let rules = tip
         .get_absence_rules()
         .expect("the protocol version never decreases");
-    let post_dated_times_ms = state.reader.get_post_dated_times_ms();
+    let post_dated_times = state.reader.get_post_dated_times();
     let plan_claim = |(claim, entry): (&AbsenceClaim, _)| {
-        let is_post_dated = rules.may_be_post_dated(&claim.key, &post_dated_times_ms);
+        let is_post_dated =
+            rules.classify_post_dating(&claim.key, &post_dated_times) != PostDating::Excluded;
         Plan::new(rules, claim, entry, is_post_dated)
     };
     let plans = Vec::from_iter(claims.iter().zip(entries).map(plan_claim));

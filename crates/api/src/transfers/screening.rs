@@ -1,9 +1,7 @@
 //! The steps of admission that precede the signature check. They change nothing.
 
-use std::collections::BTreeMap;
-
 use delmora_mempool::{Decision, Overload, PendingTable, Placement, Run, Selection};
-use delmora_types::{ChainState, MemberId, TransferRef};
+use delmora_types::{ChainState, LocalPostDatedTimes, TransferRef};
 
 use super::candidate::{Admission, Candidate};
 use super::validity::check_transfer;
@@ -57,7 +55,7 @@ pub(super) struct Screener<'a> {
     pub reader: &'a dyn ChainReader,
     pub tip: &'a ChainState,
     pub now_ms: u64,
-    pub post_dated_times_ms: BTreeMap<MemberId, u64>,
+    pub post_dated_times: LocalPostDatedTimes,
 }
 
 impl Screener<'_> {
@@ -81,7 +79,7 @@ impl Screener<'_> {
         let finalized = self.find_finalized_copies(run, &mut screened.admissions);
         let valid = (run.select_all() - finalized).filter(|index| {
             let transfer = run.get_transfer(index);
-            check_transfer(self.tip, self.now_ms, &self.post_dated_times_ms, transfer)
+            check_transfer(self.tip, self.now_ms, &self.post_dated_times, transfer)
                 .map_err(|refusal| screened.admissions.push((index, refusal)))
                 .is_ok()
         });

@@ -1,9 +1,10 @@
 //! The checks of a submitted transfer that need neither its signature nor the index.
 
-use std::collections::BTreeMap;
-
-use delmora_execution::{decide_transfer, may_repeat_post_dated_id};
-use delmora_types::{ChainState, Header, MemberId, Outcome, TransferKey, TransferRef};
+use delmora_execution::{classify_post_dating, decide_transfer};
+use delmora_mempool::Overload;
+use delmora_types::{
+    ChainState, Header, LocalPostDatedTimes, Outcome, PostDating, TransferKey, TransferRef,
+};
 
 use super::candidate::Admission;
 
@@ -13,7 +14,7 @@ const MAX_BUNDLE_PATH_BYTES: usize = 512;
 pub(super) fn check_transfer(
     tip: &ChainState,
     now_ms: u64,
-    post_dated_times_ms: &BTreeMap<MemberId, u64>,
+    post_dated_times: &LocalPostDatedTimes,
     transfer: TransferRef<'_>,
 ) -> Result<(), Admission> {
     let key = transfer.get_key();
@@ -40,11 +41,12 @@ pub(super) fn check_transfer(
         outcome @ (Outcome::OverQuota | Outcome::Unmigrated) => {
             Err(Admission::Ineligible(key, outcome))
         }
-        _ if may_repeat_post_dated_id(tip, transfer, post_dated_times_ms) => {
-            Err(Admission::Ineligible(key, Outcome::Unmigrated))
-        }
-        // An expired transfer can still enter a slot that has started.
-        _ => Ok(()),
+        _ => match classify_post_dating(tip, transfer, post_dated_times) {
+            PostDating::Possible => Err(Admission::Ineligible(key, Outcome::Unmigrated)),
+            PostDating::Unknown => Err(Admission::Overloaded(vec![key], Overload::History)),
+            // An expired transfer can still enter a slot that has started.
+            PostDating::Excluded => Ok(()),
+        },
     }
 }
 

@@ -1,6 +1,6 @@
 //! An in-memory ledger with injectable storage faults.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -16,8 +16,8 @@ use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord
 use delmora_types::{
     Assertion, BlockOutline, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare,
     Configuration, FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry,
-    MemberId, Parameters, ReceiptPaths, Sibling, SignatureSet, Slot, StatementHead, Transfer,
-    TransferKey, TransferRef, ValidatorIndex, Verifier,
+    LocalPostDatedTimes, MemberId, Parameters, PostDatedTimes, ReceiptPaths, Sibling, SignatureSet,
+    Slot, StatementHead, Transfer, TransferKey, TransferRef, ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -173,10 +173,13 @@ impl ChainReader for MemoryBackend {
         Ok(entries)
     }
 
-    fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
+    fn get_post_dated_times(&self) -> LocalPostDatedTimes {
         match *self.has_skipped_version_3.lock() {
-            true => BTreeMap::new(),
-            false => self.executor.lock().get_post_dated_times_ms(),
+            true => LocalPostDatedTimes {
+                times: PostDatedTimes::default(),
+                unknown_through_ms: Some(PostDatedTimes::MAX_TIME_MS),
+            },
+            false => self.executor.lock().get_post_dated_times(),
         }
     }
 

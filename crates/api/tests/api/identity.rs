@@ -46,7 +46,11 @@ pub fn execute_operation(fixture: &Fixture, number: u64, operation: Operation) {
         operations: vec![operation],
         ..build_change(number)
     };
-    let batch = GovernanceRecord::from(approve_change(fixture, change, 3)).to_batch();
+    execute_record(fixture, &approve_change(fixture, change, 3).into());
+}
+
+pub fn execute_record(fixture: &Fixture, record: &GovernanceRecord) {
+    let batch = record.to_batch();
     let tip = fixture.backend.get_chain_state();
     let delay_ms = tip.get_next_start_ms() - get_start_ms(tip.get_link().slot.0 + 1);
     (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), delay_ms));

@@ -7,7 +7,8 @@ use delmora_types::api::IdentityUsage;
 use delmora_types::api::TransferStatus::*;
 use delmora_types::governance::Operation;
 use delmora_types::{
-    Fingerprints, ImportedId, Marker, Outcome, Slot, Transfer, derive_migrated_marker_id,
+    Fingerprints, ImportedId, Marker, MemberId, Outcome, PostDatedTimes, Slot, Transfer,
+    ValidatorIndex, derive_migrated_marker_id,
 };
 
 use crate::deduplication::{advance_time, build_uuid_v7, finalize_next, look_up_with_expiry};
@@ -123,19 +124,116 @@ async fn a_post_dated_id_of_version_3_is_refused_until_its_member_has_migrated()
     assert_eq!((result.status, result.slot), (Finalized, Some(Slot(1))));
 }
 
-/// An open bug: `journal/bugs/kb405-post-dated-uuid-across-the-switch.md`.
-#[tokio::test]
-#[should_panic = "the paid id was admitted"]
-async fn a_post_dated_id_of_version_3_is_refused_after_a_state_sync() {
+/// Returns a chain of version 4 in the range of an id that version 3 has paid and forgotten, and that payment.
+async fn start_with_post_dated_id() -> (Arc<Fixture>, Transfer, u128) {
     let fixture = Fixture::start_version_3().await;
     let id = build_uuid_v7(synchronize_clock(&fixture) + 3 * WINDOW_MS, 1);
     let paid = sign_attempt(&fixture, id, 9000);
     assert_eq!(finalize_next(&fixture, &[&paid], 0), [Outcome::Applied]);
     switch_version(&fixture);
     advance_time(&fixture, 3 * WINDOW_MS);
+    (fixture, paid, id)
+}
+
+/// Executes a report in the name of `validator`, with the key of `signer_index`.
+fn report_times(fixture: &Fixture, validator: u16, signer_index: usize, times: &PostDatedTimes) {
+    let network = &fixture.network;
+    let record = times.clone().sign_report(
+        &network.genesis.get_network_id(),
+        ValidatorIndex(validator),
+        network.validator_keys[signer_index].get_secret_key(),
+    );
+    execute_record(fixture, &record);
+}
+
+async fn fetch_post_dated_time_ms(fixture: &Fixture) -> Option<u64> {
+    let response = fixture.get_path("/v1/identity-usage?member=0").await;
+    response.json::<IdentityUsage>().await.unwrap().members[0].post_dated_until_ms
+}
+
+#[tokio::test]
+async fn a_post_dated_id_of_version_3_is_refused_after_a_state_sync() {
+    let (fixture, paid, id) = start_with_post_dated_id().await;
+    let times = fixture.backend.get_post_dated_times().times;
     *fixture.backend.has_skipped_version_3.lock() = true;
-    let results = (fixture.submit_now(&[sign_attempt(&fixture, id, 100_000)])).await;
-    assert_ne!(results[0].status, Pending, "the paid id was admitted");
+    let later_id = build_uuid_v7(synchronize_clock(&fixture) + 1, 2);
+    let attempts = [id, later_id].map(|id| sign_attempt(&fixture, id, 100_000));
+    assert_eq!(
+        get_statuses(&fixture.submit_now(&attempts).await),
+        [Overloaded; 2]
+    );
+    assert_eq!(fixture.look_up_transfer(&paid).await.status, Indeterminate);
+    assert_eq!(
+        fetch_post_dated_time_ms(&fixture).await,
+        Some(PostDatedTimes::MAX_TIME_MS)
+    );
+
+    (0..2).for_each(|index| report_times(&fixture, index, index.into(), &times));
+    assert_eq!(
+        get_statuses(&fixture.submit_now(&attempts).await),
+        [Unmigrated, Pending]
+    );
+    assert_eq!(fixture.look_up_transfer(&paid).await.status, Indeterminate);
+    assert_eq!(
+        fetch_post_dated_time_ms(&fixture).await,
+        paid.as_ref().get_key().get_time_ms()
+    );
+}
+
+#[tokio::test]
+async fn a_member_can_migrate_through_a_validator_that_skipped_version_3() {
+    let (fixture, paid, _) = start_with_post_dated_id().await;
+    *fixture.backend.has_skipped_version_3.lock() = true;
+    let new_id = build_uuid_v7(synchronize_clock(&fixture), 2);
+    let import = Marker::Import(vec![ImportedId {
+        id: paid.as_ref().get_id(),
+        slot: Slot(1),
+        fingerprint: Fingerprints::compute(paid.as_ref()).undated,
+    }]);
+    let markers = [
+        sign_marker(&fixture, new_id + 1, import),
+        sign_migrated_marker(&fixture),
+    ];
+    assert_eq!(
+        get_statuses(&fixture.submit_now(&markers).await),
+        [Pending; 2]
+    );
+    finalize_next(&fixture, &[&markers[0], &markers[1]], 0);
+    let attempt = sign_attempt(&fixture, new_id, 100_000);
+    assert_eq!(submit_one(&fixture, &attempt).await.status, Pending);
+}
+
+#[tokio::test]
+async fn false_reports_do_not_count_and_a_faulty_origin_cannot_repeat_a_post_dated_id() {
+    let (fixture, paid, id) = start_with_post_dated_id().await;
+    let times = fixture.backend.get_post_dated_times().times;
+    let get_agreed_times = || {
+        fixture
+            .backend
+            .get_chain_state()
+            .get_post_dated_times()
+            .cloned()
+    };
+    let inflated_times = PostDatedTimes::new([(MemberId(0), u64::MAX)].into());
+    // Validator 3 repeats its report, changes it, and signs in the names of others.
+    for false_times in [PostDatedTimes::default(), inflated_times] {
+        for validator in [3, 3, 2, 1, 9] {
+            report_times(&fixture, validator, 3, &false_times);
+        }
+    }
+    report_times(&fixture, 1, 1, &times);
+    assert_eq!(get_agreed_times(), None);
+    report_times(&fixture, 2, 2, &times);
+    assert_eq!(get_agreed_times(), Some(times));
+
+    let later_id = id + (1 << 80);
+    let [repeat, later] = [id, later_id].map(|id| sign_attempt(&fixture, id, 100_000));
+    assert_eq!(
+        finalize_next(&fixture, &[&repeat, &later], 0),
+        [Outcome::Unmigrated, Outcome::Applied]
+    );
+    migrate_member(&fixture, &[&paid]);
+    assert_eq!(finalize_next(&fixture, &[&repeat], 0), [Outcome::Duplicate]);
 }
 
 #[tokio::test]

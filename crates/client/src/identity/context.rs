@@ -43,13 +43,22 @@ pub(crate) struct Identity {
 
 type SharedMigration = Shared<BoxFuture<'static, Result<(), Error>>>;
 
+/// What validators have stated about one member's post-dated ids.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PostDatedBound {
+    pub fetched_at: Option<tokio::time::Instant>,
+    /// The highest `post_dated_until_ms` of a validator that knew it.
+    pub until_ms: Option<u64>,
+    /// Every validator that stated one at `fetched_at` had skipped slots.
+    pub is_unknown: bool,
+}
+
 #[derive(Default)]
 pub(super) struct MemberState {
     /// Whether the ledger provably remembers all of the member's ids.
     pub is_migrated: AtomicBool,
     pub history: tokio::sync::Mutex<History>,
-    /// When a validator was last asked, and the highest `post_dated_until_ms` that one has stated.
-    pub post_dated: Mutex<(Option<tokio::time::Instant>, Option<u64>)>,
+    pub post_dated: Mutex<PostDatedBound>,
     /// The migration that is running.
     pub migration: Mutex<Option<SharedMigration>>,
     pub migration_progress: watch::Sender<MigrationProgress>,

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use delmora_execution::{MemoryLedger, may_repeat_post_dated_id};
+use delmora_execution::{MemoryLedger, classify_post_dating};
 use delmora_types::api::{LookupRequest, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, Batch, GenesisVerifier, IdKind, Marker, Outcome, Slot, Transfer, Verifier,
+    AbsenceClaim, Batch, GenesisVerifier, IdKind, Marker, Outcome, PostDating, Slot, Transfer,
+    Verifier,
 };
 use tokio::time::{Instant, sleep};
 
@@ -133,8 +134,10 @@ impl Validator {
             return result;
         }
         let state = self.chain.state.lock();
-        let post_dated_times_ms = state.ledger.get_post_dated_times_ms();
-        if may_repeat_post_dated_id(&state.ledger.state, transfer, &post_dated_times_ms) {
+        let post_dated_times = state.ledger.get_post_dated_times();
+        if classify_post_dating(&state.ledger.state, transfer, &post_dated_times)
+            == PostDating::Possible
+        {
             return TransferResult::new(transfer.get_key(), TransferStatus::Unmigrated);
         }
         let outcome = state.outcomes.get(&transfer.compute_body_hash()).copied();

@@ -9,7 +9,7 @@ use delmora_types::api::{
     SubmitResponse, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainProof, MemberId, Slot, ValidatorIndex};
+use delmora_types::{ChainProof, MemberId, PostDatedTimes, Slot, ValidatorIndex};
 use futures_util::stream;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, StreamBody};
@@ -79,10 +79,14 @@ impl Validator {
             "/v1/status" => Ok(self.encode_status(behavior)),
             "/v1/identity-usage" => {
                 let member = MemberId(get_parameter("member").unwrap_or(0) as u32);
-                let times_ms = self.chain.state.lock().ledger.get_post_dated_times_ms();
+                let until_ms = match behavior == Behavior::SkippedSlots {
+                    true => Some(PostDatedTimes::MAX_TIME_MS),
+                    false => (self.chain.state.lock().ledger.get_post_dated_times().times)
+                        .get_time_ms(member),
+                };
                 let usage = serde_json::json!({"slot": 0, "protocol_version": 3, "period_ms": 0, "members": [{
                     "member": member, "count": 0, "quota": 0, "import_count": 0, "import_allowance": 0,
-                    "is_migrated": false, "recent_count": 0, "post_dated_until_ms": times_ms.get(&member),
+                    "is_migrated": false, "recent_count": 0, "post_dated_until_ms": until_ms,
                 }]});
                 Ok(usage.to_string().into())
             }

@@ -304,6 +304,26 @@ async fn a_post_dated_uuid_v7_that_was_paid_early_is_not_sent_with_a_deadline_be
 }
 
 #[tokio::test]
+async fn a_post_dated_uuid_v7_is_not_paid_again_through_validators_that_skipped_its_slot() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 10 * WINDOW_MS).await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::SkippedSlots));
+    let now_ms = get_unix_time_ms();
+    let [paid_id, new_id] = ["paid", "new"].map(|reference| make_dated_id(now_ms, reference));
+    let early = sign_body(
+        &network,
+        &build_dated_body(paid_id, now_ms - 10 * WINDOW_MS),
+    );
+    network.finalize_transfers(&[early]).await;
+    network.set_lag_ms(0).await;
+    let client = start_client(&network);
+    for id in [paid_id, new_id] {
+        let body = TransferBody { id, ..build_body() };
+        expect_finality(client.submit_body(&body, get_secret_key(&network)).await);
+    }
+    assert_eq!(network.list_id_uses().len(), 2);
+}
+
+#[tokio::test]
 async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_found_and_not_cancelled() {
     for lead_ms in [0, WINDOW_MS] {
         let network = MockNetwork::start_version_3(4, WINDOW_MS, 4 * WINDOW_MS).await;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use delmora_types::governance::GovernanceRecord;
-use delmora_types::{Batch, Block, Header, ValidatorIndex};
+use delmora_types::{Batch, Block, Header, PostDatedTimes, ValidatorIndex};
 
 use crate::context::Context;
 use crate::message::MAX_BATCH_BYTES;
@@ -46,6 +46,22 @@ impl Records {
             {
                 self.pending.push((sender, batch));
             }
+        }
+    }
+
+    /// I7: adds this validator's report of `times`, if the next slot would count it.
+    pub fn report_post_dated_times(&mut self, context: &Context, times: &PostDatedTimes) {
+        let (state, own_index) = (&context.chain.state, context.own_index);
+        if (state.get_identity())
+            .is_some_and(|identity| identity.is_post_dated_report_due(own_index))
+            && state
+                .get_configuration()
+                .find_validator(own_index)
+                .is_some()
+        {
+            let record =
+                (times.clone()).sign_report(&context.network_id, own_index, &context.secret_key);
+            self.add_records(context, None, &[record]);
         }
     }
 

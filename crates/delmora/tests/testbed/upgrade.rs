@@ -26,6 +26,7 @@ const OPEN_EXIT_STATUS: i32 = 3;
 const REFUSED_EXIT_STATUS: i32 = 1;
 /// The number of payments in [`OldPayments`].
 const OLD_PAYMENT_COUNT: usize = 5;
+const POST_DATED_REPORT_TAG: &str = "05";
 
 fn build_previous_command(directory: &Path, arguments: &str) -> Command {
     let binary = std::env::var_os("DELMORA_PREVIOUS_BINARY")
@@ -206,10 +207,17 @@ fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) -> BTreeSet
         "blocks --output export.jsonl --config member.toml",
     );
     let (mut exported, mut old_payment_count) = (BTreeMap::new(), 0);
-    let export = fs::read_to_string(directory.join("export.jsonl")).unwrap();
+    let (export, mut report_count) = (
+        fs::read_to_string(directory.join("export.jsonl")).unwrap(),
+        0,
+    );
     for line in export.lines() {
         let block: Value = serde_json::from_str(line).unwrap();
         views.extend(block["certificate"]["view"].as_u64());
+        let records = block["records"].as_array().into_iter().flatten();
+        report_count += (records.flat_map(Value::as_str))
+            .filter(|record| record.starts_with(POST_DATED_REPORT_TAG))
+            .count();
         for transfer in block["transfers"].as_array().into_iter().flatten() {
             let id = transfer["id"].as_str().unwrap().to_owned();
             match transfer["currency"] == "CHF" {
@@ -219,6 +227,10 @@ fn assert_paid_once(directory: &Path, slots: &BTreeMap<String, u64>) -> BTreeSet
         }
     }
     assert_eq!(old_payment_count, OLD_PAYMENT_COUNT);
+    assert!(
+        report_count >= 2,
+        "only {report_count} validators have read the blocks of release 0.4.0"
+    );
     assert!(&exported == slots, "the blocks differ from the responses");
     let expected = format!(", {} applied transfers", slots.len() + OLD_PAYMENT_COUNT);
     assert_prints(

@@ -27,6 +27,7 @@ pub(super) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerRea
         ("delmora_index_filter_bytes", "Size of the index's filters in memory.", index.filter_bytes as f64),
         ("delmora_index_missing_slots", "Slots whose ids execution waits for.", index.missing_slot_count as f64),
         ("delmora_index_history_missing_slots", "Slots whose old ids cannot be looked up yet.", index.missing_history_slot_count as f64),
+        ("delmora_index_unscanned_slots", "Slots that must be read before this validator can report the post-dated ids.", reader.count_unscanned_slots() as f64),
         ("delmora_permanent_log_bytes", "Size of the log of permanent ids.", log.byte_count as f64),
         ("delmora_permanent_log_missing_records", "Records of that log that cannot be served yet.", log.missing_record_count as f64),
     ])?;

@@ -30,6 +30,13 @@ impl LatestIdTimes {
         (other.0.iter()).for_each(|(member, time_ms)| self.add_id(*member, *time_ms));
     }
 
+    /// Adds the id of `update` if its entry ends before its range does.
+    pub fn add_post_dated_id(&mut self, IndexUpdate { key, entry }: &IndexUpdate, window_ms: u64) {
+        if key.is_post_dated(entry, window_ms) {
+            self.add_id(key.debtor_member, key.get_time_ms().unwrap_or(0));
+        }
+    }
+
     fn add_id(&mut self, member: MemberId, time_ms: u64) {
         let latest_ms = self.0.entry(member).or_default();
         *latest_ms = time_ms.max(*latest_ms);
@@ -69,8 +76,8 @@ impl EntryBuffer {
         updates: &[IndexUpdate],
         retention: Interval,
     ) {
-        for IndexUpdate { key, entry } in updates {
-            let is_post_dated = key.is_post_dated(entry, tip.window_ms);
+        for update @ IndexUpdate { key, entry } in updates {
+            self.post_dated_ids.add_post_dated_id(update, tip.window_ms);
             let entry = Entry::new(context.hash_key.compute_hash(key), entry);
             if !self.bounds.positions.contains(entry.get_position())
                 || !retention.contains(entry.get_retention_ms())
@@ -79,9 +86,6 @@ impl EntryBuffer {
             }
             self.entries.push(entry);
             let time_ms = key.get_time_ms().unwrap_or(0);
-            if is_post_dated {
-                self.post_dated_ids.add_id(key.debtor_member, time_ms);
-            }
             if time_ms > tip.link.window_start_ms {
                 self.future_ids.add_id(key.debtor_member, time_ms);
             } else {

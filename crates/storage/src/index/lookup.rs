@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use ahash::AHashMap;
-use std::collections::BTreeMap;
-
-use delmora_types::{IndexEntry, MemberId, Slot, TransferIndex, TransferKey};
+use delmora_types::{IndexEntry, Slot, TransferIndex, TransferKey};
 
 use super::DiskIndex;
 use super::entry::{Entry, KeyHash};
@@ -135,17 +133,6 @@ impl DiskIndex {
         let mut lookup = self.search_memory(keys).ok()?;
         let probes = lookup.manifest.plan_probes(keys, &mut lookup.unresolved);
         probes.is_empty().then(|| decode_entries(&lookup.entries))
-    }
-
-    /// Returns for each member a time that no UUIDv7 exceeds whose entry ends before its range does.
-    /// It omits the slots whose key lists were never inserted or loaded, and does no I/O.
-    pub fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        let state = self.state.lock();
-        let mut times = state.manifest.post_dated_ids.clone();
-        for memtable in state.frozen.as_deref().into_iter().chain([&state.active]) {
-            times.add_all(&memtable.buffer.post_dated_ids);
-        }
-        times.0
     }
 
     fn search_memory(&self, keys: &[TransferKey]) -> Result<PartialLookup> {

@@ -13,6 +13,7 @@ use super::gap::Gap;
 use super::history_list::History;
 use super::interval::Interval;
 use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
+use super::post_dated_record::{InheritedTimes, PostDatedRecord};
 use super::table::{Descriptor, Table};
 use super::table_writer::NewTable;
 use super::trailer::{
@@ -37,9 +38,9 @@ pub(super) struct Manifest<T = Table> {
     pub hash_key: HashKey,
     pub tip: IndexTip,
     pub future_ids: LatestIdTimes,
-    /// See [`EntryBuffer::post_dated_ids`]. It is stored in the trailer of version 5.
+    /// It is stored in the trailer of version 5.
     #[borsh(skip)]
-    pub post_dated_ids: LatestIdTimes,
+    pub post_dated: PostDatedRecord,
     pub tree: Tree<T>,
     pub history: History,
     pub gaps: Vec<Gap>,
@@ -57,7 +58,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             hash_key,
             tip,
             future_ids: LatestIdTimes::default(),
-            post_dated_ids: LatestIdTimes::default(),
+            post_dated: PostDatedRecord::default(),
             tree: Tree::default(),
             history: History::default(),
             gaps: Vec::new(),
@@ -78,6 +79,19 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
         }
     }
 
+    /// Returns the record of post-dated ids for a manifest that an earlier release has written.
+    fn inherit_post_dated(&self) -> PostDatedRecord {
+        let mut record = PostDatedRecord::default();
+        (Interval::new(1, self.tip.link.slot.0).iter()).for_each(|slots| record.skip_slots(*slots));
+        let has_skipped_slots = !self.gaps.is_empty()
+            || (self.history.items.iter()).any(|item| item.hash_key != self.hash_key);
+        record.inherited = (!has_skipped_slots).then(|| InheritedTimes {
+            times: self.future_ids.clone(),
+            unknown_through_ms: self.tip.link.window_start_ms,
+        });
+        record
+    }
+
     pub fn convert_tables<U, E>(
         &self,
         convert: impl FnMut(&T) -> Result<U, E>,
@@ -88,7 +102,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             hash_key: self.hash_key,
             tip: self.tip,
             future_ids: self.future_ids.clone(),
-            post_dated_ids: self.post_dated_ids.clone(),
+            post_dated: self.post_dated.clone(),
             tree: self.tree.convert_tables(convert)?,
             history: self.history.clone(),
             gaps: self.gaps.clone(),
@@ -119,6 +133,7 @@ impl Manifest {
     pub fn skip_to(&mut self, tip: IndexTip) {
         let slots = Interval::new(self.tip.link.slot.0 + 1, tip.link.slot.0);
         self.tip = tip;
+        (slots.iter()).for_each(|slots| self.post_dated.skip_slots(*slots));
         self.add_gaps(slots.map(|slots| Gap {
             slots,
             positions: Interval::FULL,
@@ -129,6 +144,7 @@ impl Manifest {
     /// Returns to `genesis_tip`, and removes the history and the tables that have updates of a slot.
     pub fn discard_slots(&mut self, genesis_tip: IndexTip) -> Vec<Table> {
         (self.tip, self.history) = (genesis_tip, Default::default());
+        self.post_dated = PostDatedRecord::default();
         self.discard_tables(|table| table.descriptor.bounds.slots.last > 0)
     }
 
@@ -174,7 +190,7 @@ impl Manifest {
     /// Adds the result of [`EntryBuffer::write_table`].
     pub fn add_table(&mut self, buffer: &EntryBuffer, table: Option<NewTable>) {
         self.future_ids.add_all(&buffer.future_ids);
-        self.post_dated_ids.add_all(&buffer.post_dated_ids);
+        self.post_dated.times.add_all(&buffer.post_dated_ids);
         self.tree.root.extend(table.map(NewTable::keep_table));
     }
 }
@@ -193,9 +209,8 @@ impl ManifestFiles {
     pub fn open(directory: &Directory) -> Result<(Self, Option<Manifest<Descriptor>>)> {
         let (mut copies, _) = directory.read_copies(COPY_NAMES, |_, bytes| {
             let mut copy = decode_with_trailer::<Manifest<Descriptor>, _>(bytes)?;
-            // Every post-dated id was ahead of the chain, which earlier releases recorded.
-            copy.body.post_dated_ids =
-                decode_version_5_trailer(bytes).unwrap_or_else(|| copy.body.future_ids.clone());
+            copy.body.post_dated =
+                decode_version_5_trailer(bytes).unwrap_or_else(|| copy.body.inherit_post_dated());
             Some(copy)
         })?;
         // Beside a copy of a later version, the other is damaged or belongs to an incomplete save.
@@ -244,7 +259,7 @@ impl ManifestFiles {
             let Ok(stored) =
                 manifest.convert_tables(|table| Ok::<_, Infallible>(table.descriptor.clone()));
             let mut bytes = encode_with_trailer(&stored, &None::<()>);
-            append_version_5_trailer(&mut bytes, &stored.post_dated_ids);
+            append_version_5_trailer(&mut bytes, &stored.post_dated);
             for _ in COPY_NAMES {
                 let file = self
                     .directory

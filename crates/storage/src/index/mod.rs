@@ -22,6 +22,8 @@ mod options;
 mod page_writer;
 mod paged_file;
 mod policy;
+mod post_dated;
+mod post_dated_record;
 mod prefill;
 mod statistics;
 mod table;

@@ -1,7 +1,9 @@
 //! Checks of the assertions that peers ask this validator to attest (R9).
 
 use delmora_types::mutation::WindowMutation;
-use delmora_types::{AbsenceClaim, AbsenceRules, Assertion, ChainLink, IndexEntry, Slot};
+use delmora_types::{
+    AbsenceClaim, AbsenceRules, Assertion, ChainLink, IndexEntry, PostDating, Slot,
+};
 
 use super::LedgerReader;
 use crate::{HistoryAnswer, Result};
@@ -66,10 +68,10 @@ impl LedgerReader {
     /// In version 4 a use of the id refutes every claim, unless it follows the claimed attempt: a
     /// renewal can take effect while the absence is being attested.
     fn check_unused_ids(&self, rules: AbsenceRules<'_>, claims: &[AbsenceClaim]) -> Result<bool> {
-        let post_dated_times_ms = self.get_post_dated_times_ms();
+        let post_dated_times = self.get_post_dated_times();
         if claims.iter().any(|claim| {
             claim.expires_at_ms == AbsenceClaim::WHOLE_ID
-                && rules.may_be_post_dated(&claim.key, &post_dated_times_ms)
+                && rules.classify_post_dating(&claim.key, &post_dated_times) != PostDating::Excluded
         }) {
             return Ok(false);
         }

@@ -1,12 +1,9 @@
 //! Connects the transfer index to the archive (R7): the replay at a start, the background steps and
 //! the lookups.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use delmora_types::{
-    ChainLink, ChainState, Genesis, IndexEntry, IndexUpdate, MemberId, Slot, TransferKey,
-};
+use delmora_types::{ChainLink, ChainState, Genesis, IndexEntry, IndexUpdate, Slot, TransferKey};
 
 use super::LedgerReader;
 use super::shared::Shared;
@@ -107,9 +104,9 @@ impl Shared {
         }
     }
 
-    /// Runs [`DiskIndex::run_refill_step`], which can wait for the cold store.
+    /// Runs [`DiskIndex::run_refill_step`] and the scan for post-dated ids, which can wait for the cold store.
     pub fn refill_index(&self) -> Result<bool> {
-        self.index.run_refill_step(self)
+        Ok(self.index.run_refill_step(self)? || self.scan_post_dated_ids()?)
     }
 
     fn replay_key_lists(&self, last_tip: IndexTip) -> Result<()> {
@@ -173,11 +170,6 @@ impl LedgerReader {
     pub fn look_up_history(&self, queries: &[HistoryQuery]) -> Result<Vec<HistoryAnswer>> {
         // An append inserts into the index before its block is readable.
         self.0.index.look_up_history(queries, self.get_last_slot())
-    }
-
-    /// See [`DiskIndex::get_post_dated_times_ms`].
-    pub fn get_post_dated_times_ms(&self) -> BTreeMap<MemberId, u64> {
-        self.0.index.get_post_dated_times_ms()
     }
 
     /// See [`DiskIndex::can_answer_from_live_tables`].

@@ -6,6 +6,7 @@ mod configuration_proofs;
 mod index;
 mod options;
 mod permanent_log;
+mod post_dated;
 mod reader;
 mod shared;
 mod stager;

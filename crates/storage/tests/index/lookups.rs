@@ -135,18 +135,28 @@ fn post_dated_ids_are_recorded_across_a_restart_and_an_upgrade() {
         build_key(1, 1, Some(post_dated_ms)),
     ]);
     chain.catch_up(&index).unwrap();
-    let list_times = |index: &DiskIndex| Vec::from_iter(index.get_post_dated_times_ms());
-    let expected = [(MemberId(0), early_ms), (MemberId(1), post_dated_ms)];
-    assert_eq!(list_times(&index), expected[1..]);
+    let slots = Slot(1)..=Slot(u64::MAX);
+    let list_times = |index: &DiskIndex| {
+        let local = index.get_post_dated_times(&slots);
+        let times_ms = [0, 1].map(|member| local.times.get_time_ms(MemberId(member)));
+        (times_ms, local.unknown_through_ms)
+    };
+    let exact = ([None, Some(post_dated_ms)], None);
+    assert_eq!(list_times(&index), exact);
     (0..100).for_each(|_| chain.push_slot([]));
     chain.catch_up(&index).unwrap();
     drop(index);
-    assert_eq!(list_times(&disks.open_index()), expected[1..]);
+    assert_eq!(list_times(&disks.open_index()), exact);
     // Release 0.4.0 recorded every id that was ahead of the chain.
     for name in ["v2-0.manifest", "v2-1.manifest"] {
         append_trailer(&disks.local, name, 2, &[4]);
     }
-    assert_eq!(list_times(&disks.open_index()), expected);
+    let index = disks.open_index();
+    let upgrade_ms = index.get_tip().link.window_start_ms;
+    let inherited = ([Some(early_ms), Some(post_dated_ms)], Some(upgrade_ms));
+    assert_eq!(list_times(&index), inherited);
+    while index.run_post_dated_scan_step(&slots, &chain).unwrap() {}
+    assert_eq!(list_times(&index), exact);
 }
 
 #[test]

@@ -137,7 +137,7 @@ impl RecordRequest {
     /// The limit on a record's batch. It fits into the smallest block that a change can set.
     pub const MAX_BATCH_BYTES: usize = 64 << 10;
 
-    /// Returns `None` for the records of a key generation, which only validators send.
+    /// Returns `None` for the records that only validators send.
     pub fn from_record(record: GovernanceRecord) -> Option<Self> {
         Some(match record {
             GovernanceRecord::Change { change, approvals } => Self::Change { change, approvals },
@@ -160,7 +160,9 @@ impl RecordRequest {
                 last_slot,
                 signature,
             },
-            GovernanceRecord::Validator { .. } => return None,
+            GovernanceRecord::Validator { .. } | GovernanceRecord::PostDatedTimes { .. } => {
+                return None;
+            }
             GovernanceRecord::Settlement { record, signature } => {
                 Self::Settlement { record, signature }
             }

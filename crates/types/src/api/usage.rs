@@ -38,6 +38,7 @@ pub struct MemberUsage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remaining_seconds: Option<u64>,
     /// A time that no UUIDv7 exceeds which version 3 paid over a window before its time, and so forgets within its range.
+    /// It is `2^48 - 1` while this validator has not read the slots that it skipped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub post_dated_until_ms: Option<u64>,
 }

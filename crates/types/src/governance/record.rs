@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Change, Dealing};
 use crate::settlement::AgentRecord;
 use crate::{
-    Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, Result, SecretKey, Signature,
-    SignatureSet, Slot, ValidatorIndex, build_signed_message, codec,
+    Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, PostDatedTimes, Result, SecretKey,
+    Signature, SignatureSet, Slot, ValidatorIndex, build_signed_message, codec,
 };
 
 /// What one validator, or one participant of a [`super::ValidatorChange`], may do alone.
@@ -91,6 +91,12 @@ pub enum GovernanceRecord {
         record: AgentRecord,
         signature: Signature,
     },
+    /// A validator's report, from [`PostDatedTimes::sign_report`].
+    PostDatedTimes {
+        validator: ValidatorIndex,
+        times: PostDatedTimes,
+        signature: Signature,
+    },
 }
 
 const CHANGE_TAG: u8 = 0;
@@ -99,6 +105,7 @@ const VALIDATOR_TAG: u8 = 2;
 /// A release without protocol version 3 cannot decode this tag, and so skips the record.
 const EXPIRING_CHANGE_TAG: u8 = 3;
 const SETTLEMENT_TAG: u8 = 4;
+const POST_DATED_TIMES_TAG: u8 = 5;
 
 impl BorshSerialize for GovernanceRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -123,6 +130,11 @@ impl BorshSerialize for GovernanceRecord {
             Self::Settlement { record, signature } => {
                 (SETTLEMENT_TAG, record, signature).serialize(writer)
             }
+            Self::PostDatedTimes {
+                validator,
+                times,
+                signature,
+            } => (POST_DATED_TIMES_TAG, validator, times, signature).serialize(writer),
         }
     }
 }
@@ -152,6 +164,11 @@ impl BorshDeserialize for GovernanceRecord {
             },
             SETTLEMENT_TAG => Self::Settlement {
                 record: AgentRecord::deserialize_reader(reader)?,
+                signature: Signature::deserialize_reader(reader)?,
+            },
+            POST_DATED_TIMES_TAG => Self::PostDatedTimes {
+                validator: ValidatorIndex::deserialize_reader(reader)?,
+                times: PostDatedTimes::deserialize_reader(reader)?,
                 signature: Signature::deserialize_reader(reader)?,
             },
             tag => return Err(Error::reject_field("record", format!("unknown tag {tag}")).into()),

@@ -88,6 +88,7 @@ fn no_id_is_used_twice_across_the_switch() -> Verdict {
             .map(|(transfer, outcome)| (transfer.get_currency(), *outcome));
         assert!(found.any(|result| result == expected), "{expected:?}");
     }
+    assert!(simulation.has_agreed_post_dated_times());
     for event in [Event::AssertionAttested, Event::StateInstalled] {
         assert!(simulation.get_event_count(event) > 0, "{event:?}");
     }

@@ -117,8 +117,8 @@ impl<'a> Executor<'a> {
                 action,
                 signature,
             } => self.execute_action(validator, action, &signature),
-            // The settlement state executes it, after the block's transfers.
-            GovernanceRecord::Settlement { .. } => Ok(()),
+            // The settlement state and the identity state execute them, after the block's transfers.
+            GovernanceRecord::Settlement { .. } | GovernanceRecord::PostDatedTimes { .. } => Ok(()),
         }
     }
 
