@@ -281,6 +281,7 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
         transport: Transport::Tcp,
         source_ip,
         peer_addresses: Default::default(),
+        coalescing_interval_ms: 0,
     };
     let measured_us = options.start_us..options.start_us + options.duration_s * 1_000_000;
     let observations = Arc::new(Mutex::new(Observations {

@@ -22,6 +22,12 @@ pub struct Config {
     /// `host:port` overrides of the configuration's addresses, keyed by decimal validator index.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<String, String>,
+    /// After sockets were ready, they wake the network thread no sooner than this, so that their
+    /// messages share one turn. At 10 ms that saves about a fifth of a validator's CPU time at the
+    /// reference load. It is off because it adds about 20 ms to finality; set it where many
+    /// validators share a machine (`journal/wake-ups.md`).
+    #[serde(default)]
+    pub coalescing_interval_ms: u8,
 }
 
 /// The value of `network.transport`. Links between validators always use TCP.

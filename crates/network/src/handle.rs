@@ -205,7 +205,12 @@ impl Handle {
     pub fn set_topology(&self, topology: Topology) {
         self.0.raise_limits(&topology);
         *self.0.topology.lock() = Arc::new(topology);
-        self.0.ready_links.wake_thread();
+        self.0.ready_links.request_turn();
+    }
+
+    /// Makes the network thread call [`crate::Handler::finish_turn`] soon.
+    pub fn request_turn(&self) {
+        self.0.ready_links.request_turn();
     }
 
     /// Closes all lanes to `peer`, and neither dials nor accepts it for `duration`.

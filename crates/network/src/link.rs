@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::time::Instant;
 
 use delmora_types::ValidatorIndex;
 use mio::Waker;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::Lane;
 
@@ -46,40 +47,87 @@ pub(crate) fn prioritize_links(links: &mut Vec<LinkId>) {
     links.sort_by_key(|link| link.lane);
 }
 
-/// Links that have new messages to send or new space in their receive window.
+/// What the network thread waits in.
+#[derive(Clone, Copy, Debug, Default)]
+enum WaitState {
+    #[default]
+    Running,
+    Poll,
+    Condvar,
+}
+
+#[derive(Debug, Default)]
+struct Requests {
+    links: Vec<LinkId>,
+    is_turn_requested: bool,
+    wait_state: WaitState,
+}
+
+/// Links that have new messages to send or new space in their receive window. A request costs a
+/// system call only while the network thread waits.
 #[derive(Debug)]
 pub(crate) struct ReadyLinks {
-    links: Mutex<Vec<LinkId>>,
+    requests: Mutex<Requests>,
     waker: Waker,
+    requested: Condvar,
 }
 
 impl ReadyLinks {
     pub fn new(waker: Waker) -> Self {
         Self {
-            links: Mutex::default(),
+            requests: Mutex::default(),
             waker,
+            requested: Condvar::new(),
         }
     }
 
-    /// Adds `new_links` and wakes the network thread, unless a wake-up is already pending.
+    /// Adds `new_links`, and requests a turn if there are any.
     pub fn add_links(&self, new_links: &[LinkId]) {
-        let mut links = self.links.lock();
-        let needs_wake = links.is_empty() && !new_links.is_empty();
-        links.extend_from_slice(new_links);
-        drop(links);
-        if needs_wake {
-            self.wake_thread();
+        if !new_links.is_empty() {
+            self.requests.lock().links.extend_from_slice(new_links);
+            self.request_turn();
         }
     }
 
-    pub fn take_links(&self) -> Vec<LinkId> {
-        mem::take(&mut self.links.lock())
+    pub fn request_turn(&self) {
+        let mut requests = self.requests.lock();
+        requests.is_turn_requested = true;
+        let wait_state = mem::take(&mut requests.wait_state);
+        drop(requests);
+        match wait_state {
+            WaitState::Running => {}
+            WaitState::Condvar => _ = self.requested.notify_one(),
+            WaitState::Poll => {
+                if let Err(error) = self.waker.wake() {
+                    tracing::error!(%error, "cannot wake the network thread");
+                }
+            }
+        }
     }
 
-    pub fn wake_thread(&self) {
-        if let Err(error) = self.waker.wake() {
-            tracing::error!(%error, "cannot wake the network thread");
+    /// Returns the links, and counts all requests so far as served.
+    pub fn begin_turn(&self) -> Vec<LinkId> {
+        mem::take(&mut *self.requests.lock()).links
+    }
+
+    /// Returns whether the thread may block in its poll, which a request then interrupts.
+    pub fn prepare_poll(&self) -> bool {
+        let mut requests = self.requests.lock();
+        if !requests.is_turn_requested {
+            requests.wait_state = WaitState::Poll;
         }
+        !requests.is_turn_requested
+    }
+
+    /// Waits for a request until `deadline`. Returns false at once if there is one already.
+    pub fn wait_for_request(&self, deadline: Instant) -> bool {
+        let mut requests = self.requests.lock();
+        if requests.is_turn_requested {
+            return false;
+        }
+        requests.wait_state = WaitState::Condvar;
+        self.requested.wait_until(&mut requests, deadline);
+        true
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use delmora_types::SecretKey;
 use mio::{Poll, Waker};
@@ -15,7 +16,7 @@ use crate::reactor::{Reactor, WAKER_TOKEN};
 use crate::resolver::{Resolver, create_system_lookup};
 use crate::spill::SpillStore;
 use crate::tls::TlsContext;
-use crate::{Config, Event, Handle, StartError, Topology, tcp};
+use crate::{Config, Handle, Handler, StartError, Topology, tcp};
 
 /// Owns the network thread. Dropping it closes all connections and discards queued messages.
 #[derive(Debug)]
@@ -28,14 +29,12 @@ impl Network {
     /// Binds `config.listen` and connects to the peers of `topology`. Also raises the
     /// process's soft limit on file descriptors to the hard limit. Messages that do not fit the
     /// memory budgets go through temporary files in `spill_directory`.
-    ///
-    /// `handler` runs on the network thread and must not block. It may call [`Handle::send_messages`].
     pub fn start(
         config: &Config,
         topology: Topology,
         secret_key: &SecretKey,
         spill_directory: &Path,
-        handler: impl FnMut(Vec<Event>) + Send + 'static,
+        handler: impl Handler,
     ) -> Result<Self, StartError> {
         let listener = TcpListener::bind(config.listen).map_err(|cause| StartError::Bind {
             parameter: "listen",
@@ -59,7 +58,7 @@ impl Network {
         topology: Topology,
         secret_key: &SecretKey,
         spill_directory: &Path,
-        handler: impl FnMut(Vec<Event>) + Send + 'static,
+        handler: impl Handler,
     ) -> Result<Self, StartError> {
         if let Some(ip) = config.source_ip {
             tcp::create_socket(ip, Some(ip)).map_err(|cause| StartError::Bind {
@@ -85,7 +84,8 @@ impl Network {
         )?;
         let spill_store = SpillStore::start(spill_directory.to_owned())?;
         let shared = Arc::new(SharedState::new(topology, waker, spill_store));
-        let reactor = Reactor::new(poll, connector, Arc::clone(&shared));
+        let coalescing_interval = Duration::from_millis(config.coalescing_interval_ms.into());
+        let reactor = Reactor::new(poll, connector, Arc::clone(&shared), coalescing_interval);
         let thread = thread::Builder::new()
             .name("network".into())
             .spawn(|| reactor.run_loop(handler))?;
@@ -105,7 +105,7 @@ impl Drop for Network {
     fn drop(&mut self) {
         let shared = &self.handle.0;
         shared.is_stopping.store(true, Ordering::Release);
-        shared.ready_links.wake_thread();
+        shared.ready_links.request_turn();
         if self
             .thread
             .take()

@@ -20,7 +20,7 @@ use crate::permit::ReceiveWindow;
 use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
 use crate::unread::UnreadBytes;
 use crate::warm_up::WarmUpQueue;
-use crate::{Event, Lane, Topology, budgets, stall};
+use crate::{Event, Handler, Lane, Topology, budgets, stall};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 const POLL_EVENT_COUNT: usize = 256;
@@ -62,6 +62,10 @@ pub(crate) struct Reactor {
     warm_up: WarmUpQueue,
     next_liveness_check_at: Instant,
     next_stall_check_at: Instant,
+    /// See [`crate::Config::coalescing_interval_ms`].
+    coalescing_interval: Duration,
+    /// Until this time, sockets start no turn.
+    next_poll_at: Instant,
     unread: UnreadBytes,
     events: Vec<Event>,
     read_buffer: Vec<u8>,
@@ -69,7 +73,12 @@ pub(crate) struct Reactor {
 }
 
 impl Reactor {
-    pub fn new(poll: Poll, connector: Connector, shared: Arc<SharedState>) -> Self {
+    pub fn new(
+        poll: Poll,
+        connector: Connector,
+        shared: Arc<SharedState>,
+        coalescing_interval: Duration,
+    ) -> Self {
         let topology = shared.topology.lock().clone();
         let mut reactor = Self {
             poll,
@@ -82,6 +91,8 @@ impl Reactor {
             warm_up: WarmUpQueue::new(Instant::now()),
             next_liveness_check_at: Instant::now(),
             next_stall_check_at: Instant::now(),
+            coalescing_interval,
+            next_poll_at: Instant::now(),
             unread: UnreadBytes::default(),
             events: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
@@ -121,17 +132,19 @@ impl Reactor {
     }
 
     /// Runs until `is_stopping` is set. Each turn serves the lanes in priority order.
-    pub fn run_loop(mut self, mut handler: impl FnMut(Vec<Event>)) {
+    pub fn run_loop(mut self, mut handler: impl Handler) {
         let mut poll_events = Events::with_capacity(POLL_EVENT_COUNT);
+        let mut handler_deadline = None;
         while !self.shared.is_stopping.load(Ordering::Acquire) {
-            self.wait_for_readiness(&mut poll_events);
+            self.wait_for_turn(handler_deadline, &mut poll_events);
+            let ready_links = self.shared.ready_links.begin_turn();
             let topology = self.shared.topology.lock().clone();
             if !Arc::ptr_eq(&topology, &self.topology) {
                 self.topology = topology;
                 self.apply_topology();
             }
             let mut links = mem::take(&mut self.deferred_links);
-            links.extend(self.shared.ready_links.take_links());
+            links.extend(ready_links);
             links.append(&mut self.runnable_links);
             prioritize_links(&mut links);
             for lane_links in links.chunk_by(|left, right| left.lane == right.lane) {
@@ -142,9 +155,10 @@ impl Reactor {
                     }
                 }
                 if !self.events.is_empty() {
-                    handler(mem::take(&mut self.events));
+                    handler.handle_events(mem::take(&mut self.events));
                 }
             }
+            handler_deadline = handler.finish_turn();
             self.run_timers(Instant::now());
         }
     }
@@ -212,14 +226,21 @@ impl Reactor {
         self.runnable_links.push(id);
     }
 
-    fn wait_for_readiness(&mut self, poll_events: &mut Events) {
-        let timeout = if self.runnable_links.is_empty() && self.deferred_links.is_empty() {
-            let deadline = (self.connector.get_timer_deadline().into_iter())
-                .chain([self.next_liveness_check_at, self.next_stall_check_at])
-                .fold(self.warm_up.get_deadline(), Instant::min);
-            deadline.saturating_duration_since(Instant::now())
-        } else {
-            Duration::ZERO
+    fn wait_for_turn(&mut self, handler_deadline: Option<Instant>, poll_events: &mut Events) {
+        let is_idle = self.runnable_links.is_empty() && self.deferred_links.is_empty();
+        let deadline = (self.connector.get_timer_deadline().into_iter())
+            .chain(handler_deadline)
+            .chain([self.next_liveness_check_at, self.next_stall_check_at])
+            .fold(self.warm_up.get_deadline(), Instant::min);
+        let ready_links = &self.shared.ready_links;
+        if Instant::now() < self.next_poll_at
+            && !(is_idle && ready_links.wait_for_request(deadline.min(self.next_poll_at)))
+        {
+            return;
+        }
+        let timeout = match is_idle && ready_links.prepare_poll() {
+            true => deadline.saturating_duration_since(Instant::now()),
+            false => Duration::ZERO,
         };
         if let Err(error) = self.poll.poll(poll_events, Some(timeout)) {
             // The other errors of epoll_wait(2) mean invalid arguments.
@@ -228,6 +249,9 @@ impl Reactor {
                 io::ErrorKind::Interrupted,
                 "epoll_wait failed: {error}"
             );
+        }
+        if poll_events.iter().any(|event| event.token() != WAKER_TOKEN) {
+            self.next_poll_at = Instant::now() + self.coalescing_interval;
         }
         for event in poll_events.iter() {
             match event.token() {
@@ -260,6 +284,10 @@ impl Reactor {
                 && let Some(connection) = &self.links[id.to_index()].connection
             {
                 byte_count += connection.turn_bytes;
+                // A download would otherwise move one socket buffer in each interval.
+                if id.lane == Lane::Sync && connection.turn_bytes >= CHUNK_BYTES {
+                    self.next_poll_at = Instant::now();
+                }
             }
         }
         self.deferred_links.extend(links);

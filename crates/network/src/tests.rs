@@ -9,3 +9,4 @@ mod rejection;
 pub(crate) mod slow_listener;
 mod timeouts;
 mod topology;
+mod turns;

@@ -1,9 +1,10 @@
-//! The consensus thread: feeds the core and dispatches its output.
+//! Feeds the core and dispatches its output. [`crate::scheduler`] selects the thread.
 
 use std::collections::HashMap;
 use std::mem;
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use delmora_api::Api;
@@ -24,12 +25,13 @@ use crate::runtime_record::RuntimeRecordFiles;
 use crate::signing_status::SigningLog;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::wal::WalWriter;
+use crate::watchdog::TaskTimer;
 
 /// Timers and output get a turn after this many commands.
 const MAX_COMMANDS_PER_TURN: usize = 64;
 const SNAPSHOT_INTERVAL_MS: u64 = 250;
-/// An idle thread wakes this often, to refresh its snapshot.
-const MAX_WAIT: Duration = Duration::from_secs(1);
+/// An idle core gets a turn this often, to refresh its snapshot.
+const MAX_WAIT_MS: u64 = 1_000;
 
 /// The destinations of the core's output.
 pub(crate) struct Sinks {
@@ -50,6 +52,10 @@ pub(crate) struct Sinks {
 pub(crate) struct ConsensusLoop {
     replica: Replica,
     clock: Clock,
+    commands: Receiver<Command>,
+    /// When a turn is due without a command.
+    deadline_ms: u64,
+    timer: Arc<TaskTimer>,
     sinks: Sinks,
     state: Arc<SharedState>,
     /// Submissions that wait for their fsync, by identifier.
@@ -65,10 +71,19 @@ pub(crate) struct ConsensusLoop {
 }
 
 impl ConsensusLoop {
-    pub fn new(replica: Replica, clock: Clock, sinks: Sinks, state: Arc<SharedState>) -> Self {
+    pub fn new(
+        replica: Replica,
+        clock: Clock,
+        commands: Receiver<Command>,
+        sinks: Sinks,
+        state: Arc<SharedState>,
+    ) -> Self {
         Self {
             replica,
             clock,
+            commands,
+            deadline_ms: 0,
+            timer: state.watchdog.register_thread("consensus"),
             sinks,
             state,
             submissions: HashMap::new(),
@@ -81,77 +96,94 @@ impl ConsensusLoop {
         }
     }
 
-    /// Runs until [`Command::Stop`]. Dropping the sinks then stops their threads.
-    pub fn run_loop(mut self, commands: &Receiver<Command>) {
-        let timer = self.state.watchdog.register_thread("consensus");
-        loop {
-            // A turn includes its wait, which is at most `MAX_WAIT`.
-            let _task = timer.begin_task();
-            let now = self.clock.get_now();
-            let output = self.replica.poll_output(now);
-            self.publish_membership();
-            self.dispatch_output(output);
-            self.publish_snapshot(now);
+    /// Returns whether the next turn would wait for the disk.
+    pub fn is_wal_full(&self) -> bool {
+        self.sinks.wal.is_full()
+    }
 
-            if self.state.stop_reason.initialized() {
-                return;
-            }
-            let timeout = self
-                .clock
-                .get_time_until(self.replica.get_next_deadline_ms());
-            let first = match commands.recv_timeout(timeout.min(MAX_WAIT)) {
-                Ok(command) => command,
-                Err(RecvTimeoutError::Timeout) => continue,
-                Err(RecvTimeoutError::Disconnected) => return,
-            };
-            let now = self.clock.get_now();
-            for command in [first]
-                .into_iter()
-                .chain(commands.try_iter())
-                .take(MAX_COMMANDS_PER_TURN)
-            {
-                match command {
-                    Command::Handle { inputs, permits } => {
-                        inputs
-                            .into_iter()
-                            .for_each(|input| self.replica.handle_input(now, input));
-                        drop(permits);
-                    }
-                    Command::Submit {
-                        runs,
-                        configuration,
-                        persisted,
-                    } => {
-                        self.submission_count += 1;
-                        let id = self.submission_count;
-                        self.submissions.insert(id, persisted);
-                        self.replica.handle_input(
-                            now,
-                            Input::Submit {
-                                id,
-                                runs,
-                                configuration,
-                            },
-                        );
-                    }
-                    Command::RequestAttestations {
-                        scope,
-                        assertion,
-                        attested,
-                    } => {
-                        let requests = self.attestation_requests.entry(assertion.compute_digest());
-                        requests.or_default().push(attested);
-                        self.replica
-                            .handle_input(now, Input::RequestAttestations(scope, assertion));
-                    }
-                    Command::Resume(resume, result) => {
-                        // An error means that the validator is stopping.
-                        let _ = result.send(self.replica.handle_resume(now, resume));
-                    }
-                    Command::Stop => return,
-                }
+    /// Returns the time until a turn is due without a command.
+    pub fn get_timeout(&self) -> Duration {
+        self.clock.get_time_until(self.deadline_ms)
+    }
+
+    /// Runs one turn if a command arrives or a timer expires within `max_wait`. After a break,
+    /// dropping `self` stops the threads of the sinks.
+    pub fn run_turn(&mut self, max_wait: Duration) -> ControlFlow<()> {
+        let mut command = match self.get_timeout().min(max_wait) {
+            Duration::ZERO => self.commands.try_recv().ok(),
+            timeout => self.commands.recv_timeout(timeout).ok(),
+        };
+        let now = self.clock.get_now();
+        if command.is_none() && now.monotonic_ms < self.deadline_ms {
+            return ControlFlow::Continue(());
+        }
+        // A task includes the following wait, which is at most `MAX_WAIT_MS`.
+        self.timer.restart_task();
+        let mut command_count = 0;
+        while let Some(current) = command.take() {
+            self.handle_command(now, current)?;
+            command_count += 1;
+            if command_count < MAX_COMMANDS_PER_TURN {
+                command = self.commands.try_recv().ok();
             }
         }
+        let now = self.clock.get_now();
+        let output = self.replica.poll_output(now);
+        self.publish_membership();
+        self.dispatch_output(output);
+        self.publish_snapshot(now);
+        self.deadline_ms = match command_count {
+            MAX_COMMANDS_PER_TURN => 0,
+            _ => (self.replica.get_next_deadline_ms()).min(now.monotonic_ms + MAX_WAIT_MS),
+        };
+        match self.state.stop_reason.initialized() {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    }
+
+    fn handle_command(&mut self, now: Now, command: Command) -> ControlFlow<()> {
+        match command {
+            Command::Handle { inputs, permits } => {
+                inputs
+                    .into_iter()
+                    .for_each(|input| self.replica.handle_input(now, input));
+                drop(permits);
+            }
+            Command::Submit {
+                runs,
+                configuration,
+                persisted,
+            } => {
+                self.submission_count += 1;
+                let id = self.submission_count;
+                self.submissions.insert(id, persisted);
+                self.replica.handle_input(
+                    now,
+                    Input::Submit {
+                        id,
+                        runs,
+                        configuration,
+                    },
+                );
+            }
+            Command::RequestAttestations {
+                scope,
+                assertion,
+                attested,
+            } => {
+                let requests = self.attestation_requests.entry(assertion.compute_digest());
+                requests.or_default().push(attested);
+                self.replica
+                    .handle_input(now, Input::RequestAttestations(scope, assertion));
+            }
+            Command::Resume(resume, result) => {
+                // An error means that the validator is stopping.
+                let _ = result.send(self.replica.handle_resume(now, resume));
+            }
+            Command::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
     }
 
     fn publish_membership(&self) {

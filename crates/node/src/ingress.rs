@@ -115,7 +115,8 @@ impl SharedWorker {
             && worker.queue.is_empty()
         {
             drop(arrivals);
-            worker.process_group(events);
+            let (command, _) = worker.process_group(events);
+            (command.into_iter()).for_each(|command| worker.inbox.send_within_turn(command));
             return worker.queue.is_empty();
         }
         arrivals.extend(events);
@@ -127,7 +128,8 @@ impl SharedWorker {
         while wake_ups.recv_timeout(timeout) != Err(RecvTimeoutError::Disconnected) {
             let mut worker = self.worker.lock();
             let arrivals = mem::take(&mut *self.arrivals.lock());
-            let is_group_full = worker.process_group(arrivals);
+            let (command, is_group_full) = worker.process_group(arrivals);
+            (command.into_iter()).for_each(|command| worker.inbox.send_command(command));
             timeout = match worker.queue.get_retry_ms() {
                 Some(_) if is_group_full => Duration::ZERO,
                 Some(retry_ms) => worker.clock.get_time_until(retry_ms),
@@ -172,9 +174,9 @@ impl LaneWorker {
         self.queue.push_item(peer, event, charge_bytes);
     }
 
-    /// Queues `arrivals`, verifies the queue's next group in a single batch and passes it on.
-    /// Returns whether the group was full, so that another may be due.
-    fn process_group(&mut self, arrivals: Vec<Event>) -> bool {
+    /// Queues `arrivals`, and verifies the queue's next group in a single batch. Returns the group's
+    /// command, and whether the group was full, so that another may be due.
+    fn process_group(&mut self, arrivals: Vec<Event>) -> (Option<Command>, bool) {
         let timer = Arc::clone(&self.timer);
         let _task = timer.begin_task();
         arrivals
@@ -226,10 +228,8 @@ impl LaneWorker {
             }
         }
         inputs.extend(link_input);
-        if !inputs.is_empty() {
-            self.inbox.send_command(Command::Handle { inputs, permits });
-        }
-        is_full
+        let command = (!inputs.is_empty()).then_some(Command::Handle { inputs, permits });
+        (command, is_full)
     }
 
     /// Returns the input that bans `peer`, if it has misbehaved. Its queued messages are then

@@ -8,6 +8,8 @@
 //!                                        consensus -> history -> network
 //! ```
 //!
+//! Under a light load the network thread also does the work of ingress and consensus.
+//!
 //! `docs/operations.md` describes the configuration, and `docs/monitoring.md` the metrics.
 
 mod attester;
@@ -37,6 +39,7 @@ mod recent_checkpoints;
 mod recorded_metrics;
 mod repair;
 mod runtime_record;
+mod scheduler;
 mod signing_status;
 mod state;
 mod threads;

@@ -27,6 +27,7 @@ use crate::metrics::build_registry;
 use crate::operator_request::serve_operator_requests;
 use crate::repair::start_repair;
 use crate::runtime_record::{RuntimeRecordFiles, hash_data_directory, list_runtime_record_paths};
+use crate::scheduler::{CoreTask, create_scheduler};
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::{Threads, get_api_thread_count};
 use crate::wal::WalWriter;
@@ -118,7 +119,8 @@ impl Validator {
 
         let mut threads = Threads::default();
 
-        let handler = start_ingress(&mut threads, &setup, &state, &inbox)?;
+        let handle_events = start_ingress(&mut threads, &setup, &state, &inbox)?;
+        let (handler, consensus_thread) = create_scheduler(&inbox, handle_events);
         let network = Network::start(
             &config.network,
             build_topology(replica.get_membership(), setup.index),
@@ -163,8 +165,8 @@ impl Validator {
             api: api.clone(),
             traces: start_diagnostics(&mut threads, &state, TraceFile::new(&config.data_dir))?,
         };
-        let consensus = ConsensusLoop::new(replica, clock, sinks, Arc::clone(&state));
-        threads.spawn_thread("consensus", move || consensus.run_loop(&commands))?;
+        let consensus = ConsensusLoop::new(replica, clock, commands, sinks, Arc::clone(&state));
+        consensus_thread.start(&mut threads, CoreTask::new(consensus), network.get_handle())?;
         tracing::info!(
             validator = %setup.index,
             network_id = %genesis.get_network_id(),

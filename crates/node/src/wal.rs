@@ -76,6 +76,11 @@ impl WalWriter {
         Ok(writer)
     }
 
+    /// Returns whether [`Self::submit_records`] would block.
+    pub fn is_full(&self) -> bool {
+        self.0.pending.lock().group.is_full()
+    }
+
     /// Queues the WAL part of one output. Blocks while the queue is full.
     pub fn submit_records(
         &self,

@@ -14,8 +14,13 @@ pub(crate) struct RunningTask<'a>(&'a TaskTimer);
 
 impl TaskTimer {
     pub fn begin_task(&self) -> RunningTask<'_> {
-        *self.0.lock() = Some(Instant::now());
+        self.restart_task();
         RunningTask(self)
+    }
+
+    /// Begins a task that lasts until the next one.
+    pub fn restart_task(&self) {
+        *self.0.lock() = Some(Instant::now());
     }
 
     /// Returns zero between tasks.

@@ -98,6 +98,7 @@ impl Cluster {
             transport: Transport::Tcp,
             source_ip: Some(get_source_ip(index)),
             peer_addresses: Default::default(),
+            coalescing_interval_ms: 0,
         }
     }
 

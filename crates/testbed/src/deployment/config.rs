@@ -65,6 +65,10 @@ pub fn merge_tables(base: &mut Table, overrides: &Table) {
     }
 }
 
+/// More validators on one machine compete for its cores, so they save wake-ups (`journal/wake-ups.md`).
+const MAX_UNCOALESCED_VALIDATOR_COUNT: usize = 40;
+const COALESCING_INTERVAL_MS: u8 = 10;
+
 /// The settings that differ between the validators of a deployment.
 pub(crate) struct ValidatorSettings {
     pub index: usize,
@@ -74,6 +78,8 @@ pub(crate) struct ValidatorSettings {
     pub source_ip: Option<IpAddr>,
     /// Overrides of the genesis addresses, by validator index.
     pub peer_addresses: Vec<SocketAddr>,
+    /// The validators that are known to share this one's machine, itself included.
+    pub colocated_count: usize,
     pub has_tls: bool,
 }
 
@@ -111,6 +117,10 @@ impl ValidatorSettings {
             .collect();
         if !peers.is_empty() {
             set_value(&["network", "peer_addresses"], Value::try_from(peers)?);
+        }
+        if self.colocated_count > MAX_UNCOALESCED_VALIDATOR_COUNT {
+            let interval_ms = COALESCING_INTERVAL_MS.into();
+            set_value(&["network", "coalescing_interval_ms"], interval_ms);
         }
         if self.has_tls {
             let files = tls::get_server_files(parent, self.index);

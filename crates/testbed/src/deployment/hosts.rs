@@ -69,6 +69,7 @@ pub fn create_deployment(options: &DeploymentOptions) -> Result<()> {
             api_listen: build_address(options.api_port)?,
             source_ip: None,
             peer_addresses: Vec::new(),
+            colocated_count: 1,
             has_tls: true,
         });
         *count += 1;

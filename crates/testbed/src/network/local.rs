@@ -147,6 +147,7 @@ impl LocalNetwork {
                 api_listen: apis[index],
                 source_ip: proxied.map(|_| delmora_link_proxy::get_source_ip(index)),
                 peer_addresses: proxied.map_or(peers, |(peers, _)| peers).to_vec(),
+                colocated_count: validator_count,
                 has_tls: options.has_tls,
             };
             settings.write_config(directory, &options.validator_config)?;
