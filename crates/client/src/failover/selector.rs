@@ -6,6 +6,7 @@
 
 mod canaries;
 mod flow_states;
+mod lag;
 mod silence;
 
 use std::collections::BTreeMap;
@@ -20,9 +21,10 @@ use super::message::{Action, EndpointIndex, Failure, HOME, Time};
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::timing::{
-    COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, MAX_STALL_TIMEOUT,
-    MIN_GRACE_PERIOD, MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY,
-    RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_transmission_time,
+    COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, LAG_GRACE_PERIOD,
+    MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD, MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL,
+    REGION_PENALTY, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
+    get_transmission_time,
 };
 use super::window::Window;
 
@@ -40,6 +42,8 @@ enum FailureKind {
     Unresponsive,
     /// It states an impairment. A replacement must state none.
     Impaired,
+    /// A standby claims a later slot while transfers are late. A replacement must prove one.
+    Lagging,
     /// It resolves no transfer. A replacement must prove that the chain advances.
     Stalled,
 }
@@ -100,6 +104,8 @@ pub(super) struct Selector {
     return_backoff: Backoff,
     /// When a transfer was last seen to be late.
     late_at: Time,
+    /// When the first was, after `RECOVERY_PERIOD` without one.
+    late_since: Option<Time>,
     /// See [`Window::is_backlogged`].
     is_backlogged: bool,
     /// That of the last canary that was finalized.
@@ -119,6 +125,7 @@ impl Selector {
             move_backoff: MOVE_BACKOFF,
             return_backoff: RETURN_BACKOFF,
             late_at: Time::ZERO,
+            late_since: None,
             is_backlogged: false,
             canary_latency: Duration::MAX,
         }
@@ -185,6 +192,7 @@ impl Selector {
         self.route.endpoint != HOME
             && self.return_backoff.ends_at <= now
             && self.endpoints.states[HOME].is_current
+            && !self.is_home_behind()
             && self.endpoints.states[HOME].impaired_at.is_none()
             && !self.endpoints.ranking.is_avoided(now, HOME)
     }
@@ -273,11 +281,13 @@ impl Selector {
         } else if now >= self.late_at.max(self.route.started_at) + RECOVERY_PERIOD {
             (self.move_count, self.backlog_until) = (0, Time::ZERO);
             self.move_backoff.reset_delay();
+            self.late_since = None;
         }
         self.send_periodic_probes(waiting_since, outbox);
         self.detect_silence(open_bytes, outbox);
         self.detect_impairment(now);
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
+        self.detect_lag(is_late, outbox);
         let Some((kind, replacement)) = self.poll_searches(holders, open_bytes, outbox) else {
             return false;
         };
@@ -395,7 +405,7 @@ impl Selector {
         let backlog_time = self.backlog_until.saturating_sub(now);
         let slot_count = self.timing.get_stall_slot_count(backlog_time, open_bytes);
         let required_slot = Slot(baseline_slot.0.saturating_add(slot_count));
-        let standbys = self.rank_standbys(holders);
+        let (standbys, leading_slot) = (self.rank_standbys(holders), self.get_leading_slot());
         let (endpoints, is_failed) = (&mut self.endpoints, self.route.is_failed);
         for (&kind, search) in &mut self.route.searches {
             let search_time = now - search.started_at;
@@ -413,6 +423,16 @@ impl Selector {
                     FailureKind::Stalled => {
                         MIN_GRACE_PERIOD.max(get_transmission_time(open_bytes))
                             + REGION_PENALTY * rank
+                    }
+                    FailureKind::Lagging if state.proved_slot < leading_slot => {
+                        search.replacement.take_if(|offer| offer.1 == candidate);
+                        if state.slot >= leading_slot && state.impaired_at.is_none() {
+                            endpoints.request_proof(candidate, state.slot, outbox);
+                        }
+                        continue;
+                    }
+                    FailureKind::Lagging => {
+                        LAG_GRACE_PERIOD + endpoints.get_penalty(now, candidate)
                     }
                     FailureKind::Impaired => {
                         let probe_at = search.started_at + IMPAIRMENT_SKEW;
@@ -472,6 +492,11 @@ impl Selector {
             let search_time = now - self.route.searches[&kind].started_at;
             self.latency = MAX_STALL_TIMEOUT.min(self.route.stall_timeout + search_time);
             self.record_fault(now);
+        }
+        if kind == FailureKind::Lagging {
+            self.record_fault(now);
+            // If the bank's own load causes the lag, the next validator falls behind too.
+            self.move_backoff.start_delay(now);
         }
         if !self.route.is_failed {
             self.endpoints.avoid_endpoint(now, previous);

@@ -82,6 +82,13 @@ pub(super) const IMPAIRMENT_SKEW: Duration = Duration::from_millis(100);
 
 /// The difference in finalized slots that is normal between healthy validators.
 pub(crate) const SLOT_TOLERANCE: u64 = 2;
+/// The slots by which a standby must be ahead before the active validator counts as lagging.
+pub(super) const LAG_SLOT_COUNT: u64 = 2;
+/// The same for a bank that fills its window, since a move resends that.
+pub(super) const BACKLOGGED_LAG_SLOT_COUNT: u64 = 4;
+/// How long a validator has to reach a standby's proved slot. Slots that waited for an earlier one
+/// are finalized together, and not at the same moment everywhere.
+pub(super) const LAG_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// The slots that the chain must gain without a result before the validator counts as stalled.
 pub(super) const STALL_SLOT_COUNT: u64 = 3;
 
@@ -98,6 +105,12 @@ pub(crate) fn get_transmission_time(byte_count: usize) -> Duration {
 /// Returns how long a probe that queues behind no request may be unanswered before the standbys are probed too.
 pub(super) fn get_silence_timeout(response_time: Duration) -> Duration {
     Duration::from_millis(30) + 2 * response_time
+}
+
+/// Returns the time between probes of a standby's slot, once transfers have been late for `late_time`.
+/// It grows, since the probes of all banks would add to the load of a slow network.
+pub(super) fn get_lag_probe_interval(late_time: Duration) -> Duration {
+    (late_time / 4).clamp(MIN_SLOT_INTERVAL, 8 * MIN_SLOT_INTERVAL)
 }
 
 /// Returns the new estimate of a validator's response time: a maximum that decays towards `sample`.

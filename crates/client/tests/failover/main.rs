@@ -2,6 +2,7 @@
 
 mod comparison;
 mod flow_states;
+mod lag;
 mod network;
 mod overload;
 mod silence;
