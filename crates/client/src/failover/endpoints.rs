@@ -55,6 +55,9 @@ pub(super) struct EndpointState {
     /// One status request that stays open after its timeout, and when it was sent. Only its answer
     /// distinguishes a slow link from a failed one, so timeouts do not grow during a failure.
     overdue_probe: Option<(RequestId, Time)>,
+    /// Whether the client only waits for `overdue_probe`, on the old connection. A frozen validator would
+    /// otherwise resume with a TLS handshake for each timeout of each bank.
+    is_parked: bool,
     /// What is added to the timeout of each request.
     pub link_delay: Duration,
 }
@@ -62,6 +65,13 @@ pub(super) struct EndpointState {
 impl EndpointState {
     pub fn get_response_time(&self) -> Duration {
         self.response_time.unwrap_or(COLD_RESPONSE_TIME)
+    }
+
+    /// Returns whether a parked endpoint gets a new connection now: it `is_needed`, or its probe was cancelled.
+    pub fn end_parking(&mut self, is_needed: bool) -> bool {
+        let is_ended = self.is_parked && (is_needed || self.overdue_probe.is_none());
+        self.is_parked &= !is_ended;
+        is_ended
     }
 }
 
@@ -105,6 +115,7 @@ impl Endpoints {
             probe_backoff: RETRY_BACKOFF,
             is_unauthorized: false,
             overdue_probe: None,
+            is_parked: false,
             link_delay: Duration::ZERO,
         };
         Self {
@@ -236,7 +247,8 @@ impl Endpoints {
     ) -> bool {
         let is_equal = |probe: &Probe| probe.endpoint == endpoint && probe.request == request;
         let due_at = due_at.max(self.states[endpoint].probe_backoff.ends_at);
-        if self.probes.values().any(is_equal) || !outbox.poll_timer(due_at) {
+        let is_open = self.states[endpoint].is_parked || self.probes.values().any(is_equal);
+        if is_open || !outbox.poll_timer(due_at) {
             return false;
         }
         let sent_at = outbox.now;
@@ -274,8 +286,8 @@ impl Endpoints {
         probes.find(|probe| probe.endpoint == endpoint && probe.request == Request::Status)
     }
 
-    /// Ends the probes that have timed out, and returns the endpoints that it disconnected.
-    pub fn expire_probes(&mut self, outbox: &mut Outbox) -> Vec<EndpointIndex> {
+    /// Ends the probes that have timed out, and parks the endpoints of the status requests among them.
+    pub fn expire_probes(&mut self, outbox: &mut Outbox) {
         let is_expired = |_: &RequestId, probe: &mut Probe| {
             let poll_timeout = if probe.request == Request::Status {
                 Duration::ZERO
@@ -286,7 +298,6 @@ impl Endpoints {
             outbox.poll_timer(probe.sent_at + poll_timeout + REQUEST_TIMEOUT + link_delay)
         };
         let expired: Vec<_> = self.probes.extract_if(.., is_expired).collect();
-        let mut disconnected = Vec::new();
         for (id, probe) in expired {
             match &mut self.states[probe.endpoint].overdue_probe {
                 overdue @ None if probe.request == Request::Status => {
@@ -295,17 +306,13 @@ impl Endpoints {
                 _ => outbox.actions.push(Action::Cancel(id)),
             }
             self.record_result(outbox.now, &probe, &Err(Failure::Unavailable));
-            if probe.request == Request::Status {
-                outbox.actions.push(Action::Disconnect(probe.endpoint));
-                disconnected.push(probe.endpoint);
-            }
+            self.states[probe.endpoint].is_parked |= probe.request == Request::Status;
         }
         for state in &mut self.states {
             let overdue = (state.overdue_probe)
                 .take_if(|(_, sent_at)| outbox.poll_timer(*sent_at + MAX_REQUEST_TIMEOUT));
             (outbox.actions).extend(overdue.map(|(id, _)| Action::Cancel(id)));
         }
-        disconnected
     }
 
     /// Returns the endpoint of request `id` and when it was sent, if that is an open probe.
@@ -322,10 +329,11 @@ impl Endpoints {
     ) -> Option<EndpointIndex> {
         let Some(probe) = self.probes.remove(&id) else {
             for state in &mut self.states {
-                if let Some((_, sent_at)) = state.overdue_probe.take_if(|(open, _)| *open == id)
-                    && result.is_ok()
-                {
-                    state.link_delay = get_link_delay(now - sent_at);
+                if let Some((_, sent_at)) = state.overdue_probe.take_if(|(open, _)| *open == id) {
+                    state.is_parked = false;
+                    if result.is_ok() {
+                        state.link_delay = get_link_delay(now - sent_at);
+                    }
                 }
             }
             return None;

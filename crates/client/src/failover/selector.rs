@@ -272,8 +272,8 @@ impl Selector {
             .is_some_and(|since| outbox.poll_timer(since + self.timing.get_late_threshold()));
         let waiting_since = waiting_since.map(|since| since.max(self.route.started_at));
         self.endpoints.drain_fault_scores(now, self.route.endpoint);
-        let disconnected = self.endpoints.expire_probes(outbox);
-        self.route.is_disconnected |= disconnected.contains(&self.route.endpoint);
+        self.endpoints.expire_probes(outbox);
+        self.reconnect_parked(outbox);
         self.update_standbys(outbox);
         self.is_backlogged = window.is_backlogged(now);
         if is_late || window.blocked_since.is_some() {
@@ -288,12 +288,25 @@ impl Selector {
         self.detect_impairment(now);
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
         self.detect_lag(is_late, outbox);
+        self.reconnect_parked(outbox);
         let Some((kind, replacement)) = self.poll_searches(holders, open_bytes, outbox) else {
             return false;
         };
         outbox.counters.failover_count += u64::from(replacement != self.route.endpoint);
         self.fail_over(now, kind, replacement);
         true
+    }
+
+    /// A standby needs a new connection only while a replacement is searched.
+    fn reconnect_parked(&mut self, outbox: &mut Outbox) {
+        for endpoint in 0..self.endpoints.states.len() {
+            let is_active = endpoint == self.route.endpoint;
+            let is_needed = is_active || !self.route.searches.is_empty();
+            if self.endpoints.states[endpoint].end_parking(is_needed) {
+                outbox.actions.push(Action::Disconnect(endpoint));
+                self.route.is_disconnected |= is_active;
+            }
+        }
     }
 
     fn update_standbys(&mut self, outbox: &mut Outbox) {

@@ -87,6 +87,7 @@ pub struct Network {
     /// The time, endpoint and transfers of every submit request.
     pub submissions: Vec<(u64, EndpointIndex, Vec<TransferId>)>,
     pub one_way_ms: Vec<u64>,
+    pub disconnect_counts: Vec<usize>,
     /// The capacity that the bank's connections share. Each sends its requests in order.
     pub uplink_bytes_per_ms: Option<usize>,
     submission_times_ms: BTreeMap<TransferId, u64>,
@@ -136,6 +137,7 @@ impl Network {
                 .chars()
                 .map(|region| if region == 'a' { 1 } else { 35 })
                 .collect(),
+            disconnect_counts: vec![0; regions.len()],
             uplink_bytes_per_ms: None,
             submission_times_ms: BTreeMap::new(),
             slot_times_ms: Vec::new(),
@@ -186,6 +188,13 @@ impl Network {
             if matches!(open.request, Request::Submit(_)) {
                 open.response = Some((u64::MAX, Err(Failure::Unavailable)));
             }
+        }
+    }
+
+    /// Loses the open requests to `endpoint`, as a connection does whose packets a firewall drops.
+    pub fn drop_open_requests(&mut self, endpoint: EndpointIndex) {
+        for open in (self.requests.values_mut()).filter(|open| open.endpoint == endpoint) {
+            open.response = Some((u64::MAX, Err(Failure::Unavailable)));
         }
     }
 
@@ -423,7 +432,7 @@ impl Network {
                     );
                 }
                 Action::Cancel(id) => drop(self.requests.remove(&id).expect("it is open")),
-                Action::Disconnect(_) => {}
+                Action::Disconnect(endpoint) => self.disconnect_counts[endpoint] += 1,
                 Action::Abandon(id, reason) => {
                     self.submission_times_ms.remove(&id).expect("it ends once");
                     self.abandoned.insert(id, reason);

@@ -93,3 +93,37 @@ fn no_canary_goes_to_a_standby_that_has_frozen_or_is_behind() {
         assert_eq!(count_requests(2), 0, "{behavior:?}");
     }
 }
+
+/// Returns a network whose bank left its frozen region 20 s ago.
+fn start_region_outage() -> Network {
+    let mut network = Network::start("aab", 20);
+    network.behaviors[..2].fill(Behavior::Frozen);
+    network.run_for(20_000);
+    assert_eq!(network.failover.get_active_endpoint(), 2);
+    network
+}
+
+#[test]
+fn a_frozen_validator_gets_no_new_connection_and_is_used_again_once_it_answers() {
+    let mut network = start_region_outage();
+    network.behaviors.fill(Behavior::Honest);
+    network.run_for(1000);
+    assert_eq!(network.failover.get_active_endpoint(), HOME);
+    assert_eq!(network.disconnect_counts, [0; 3]);
+}
+
+#[test]
+fn a_broken_connection_to_a_standby_is_replaced_when_it_is_needed_or_after_64_s() {
+    for (active_behavior, timeout_ms) in [(Behavior::Frozen, 1000), (Behavior::Honest, 46_000)] {
+        let mut network = start_region_outage();
+        network.drop_open_requests(HOME);
+        (network.behaviors[HOME], network.behaviors[2]) = (Behavior::Honest, active_behavior);
+        network.run_for(timeout_ms);
+        assert!(network.disconnect_counts[HOME] > 0, "{active_behavior:?}");
+        assert_eq!(
+            network.failover.get_active_endpoint(),
+            HOME,
+            "{active_behavior:?}"
+        );
+    }
+}
