@@ -13,7 +13,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Partly fixed | 6 to 9% of the goodput | Windows, and a [credit that follows the CPU](../mempool.md). Small banks still wait over 3 s |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Open | | A bound on the indexing of copies. The archive reads for resends are the next cause |
-| [KB412](kb412-resubmissions-without-a-window.md) | Resubmissions to saturated validators of 0.4.0 | Open | | No attempt |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 
 ## Closed
@@ -251,6 +250,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB403](kb403-s3-proxy-variables.md) | The S3 store followed `http_proxy` | Fixed | A proxy needs an option |
 | [KB404](kb404-verify-counts-another-validator.md) | `verify --config` counted another validator's answer | Fixed | A partial list of endpoints gives exit status 3 |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counted as a voter | Fixed | None |
+| [KB412](kb412-resubmissions-without-a-window.md) | Resubmissions to saturated validators of 0.4.0 | Fixed | A file on a slow chain of 0.4.0 takes up to 8% longer |
 
 ## Limits that were confirmed
 

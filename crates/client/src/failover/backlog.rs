@@ -78,7 +78,7 @@ pub(super) struct Submission {
     pub known_slot: Slot,
     /// When its validator last finalized an earlier request.
     progress_at: Time,
-    byte_count: usize,
+    pub byte_count: usize,
     /// Whether all of its transfers had expired when it was sent.
     is_expired: bool,
 }

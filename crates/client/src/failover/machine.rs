@@ -256,6 +256,11 @@ impl Failover {
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
         let (mut first_attempt_at, longest_wait) = (None, self.get_longest_wait());
+        let needs_estimate = self.backlog.window.stated_bytes.is_none()
+            && matches!(submission.role, Role::Active { .. });
+        let submitted_at = needs_estimate
+            .then(|| self.backlog.find_submission_time(&submission.transfers))
+            .flatten();
         for (index, &id) in submission.transfers.iter().enumerate() {
             let answer = answers
                 .get(index)
@@ -293,6 +298,14 @@ impl Failover {
         let has_new_receipt = receipt_slot > Some(submission.known_slot);
         if has_new_receipt {
             self.backlog.record_progress(now, endpoint, request_id);
+        }
+        if let Some(submitted_at) = submitted_at.filter(|_| has_new_receipt) {
+            let (latency, period) = (
+                now.saturating_sub(submitted_at),
+                self.selector.get_window_period(),
+            );
+            let estimate = &mut self.backlog.window.estimate;
+            estimate.record_receipts(now, submission.byte_count, latency, period);
         }
         match submission.role {
             Role::Active { is_copied } => {

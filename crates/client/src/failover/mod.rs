@@ -18,6 +18,7 @@ pub mod timing;
 pub(crate) mod transfer_map;
 mod uplink;
 mod window;
+mod window_estimate;
 
 pub use machine::{Failover, FailoverConfig};
 pub use message::{

@@ -4,10 +4,9 @@ use super::message::Time;
 use super::send_queue::Lane;
 use super::timing::RECOVERY_PERIOD;
 use super::uplink::Uplink;
+use super::window_estimate::{DEFAULT_WINDOW_BYTES, WindowEstimate};
 
 pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
-/// The window of a validator that states none, as those of release 0.4.0.
-const DEFAULT_WINDOW_BYTES: usize = 4 << 20;
 /// A lower stated window counts as this one.
 const MIN_WINDOW_BYTES: usize = 4 << 10;
 /// The bytes of expired transfers that may be open besides the window. No validator holds them.
@@ -24,6 +23,7 @@ pub(super) fn get_window_bytes(stated_bytes: Option<usize>) -> usize {
 #[derive(Default)]
 pub(super) struct Window {
     pub stated_bytes: Option<usize>,
+    pub estimate: WindowEstimate,
     pub uplink: Uplink,
     /// The requests at the active validator, and their bytes, the expired ones apart.
     open_count: usize,
@@ -35,6 +35,10 @@ pub(super) struct Window {
 }
 
 impl Window {
+    fn get_limit_bytes(&self) -> usize {
+        get_window_bytes((self.stated_bytes).or_else(|| Some(self.estimate.compute_window_bytes())))
+    }
+
     fn get_open_bytes_mut(&mut self, is_expired: bool) -> &mut usize {
         match is_expired {
             true => &mut self.open_expired_bytes,
@@ -64,17 +68,22 @@ impl Window {
     /// a request of its own size, and requests would only ever get smaller.
     pub fn get_request_bytes(&self, lane: Lane) -> usize {
         let (window_bytes, open_bytes) = match lane {
-            Lane::Timely => (get_window_bytes(self.stated_bytes), self.open_bytes),
-            Lane::Late => (get_window_bytes(self.stated_bytes) / 2, self.open_bytes),
+            Lane::Timely => (self.get_limit_bytes(), self.open_bytes),
+            Lane::Late => (self.get_limit_bytes() / 2, self.open_bytes),
             Lane::Expired => (EXPIRED_WINDOW_BYTES, self.open_expired_bytes),
         };
         let uplink_bytes = self.uplink.get_window_bytes();
+        // Only receipts show the progress of such a validator, and a response waits for its last transfer.
+        let max_bytes = match self.stated_bytes {
+            Some(_) => MAX_REQUEST_BYTES,
+            None => MAX_REQUEST_BYTES.min(self.get_limit_bytes() / 4),
+        };
         let window_bytes = window_bytes.min(uplink_bytes);
         let free_bytes = window_bytes.saturating_sub(open_bytes);
         let is_open = free_bytes >= MAX_REQUEST_BYTES.min(window_bytes / 8)
             && self.open_count < MAX_OPEN_REQUEST_COUNT;
         match is_open {
-            true => free_bytes.min(MAX_REQUEST_BYTES).min(uplink_bytes / 4),
+            true => free_bytes.min(max_bytes).min(uplink_bytes / 4),
             false => 0,
         }
     }
@@ -82,7 +91,7 @@ impl Window {
     /// Records the state after all permitted requests were sent. `is_blocked` if transfers still wait.
     pub fn record_usage(&mut self, now: Time, is_blocked: bool) {
         self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
-        let is_full = is_blocked || self.open_bytes > get_window_bytes(self.stated_bytes) / 2;
+        let is_full = is_blocked || self.open_bytes > self.get_limit_bytes() / 2;
         if is_full && self.open_bytes >= MIN_BACKLOG_BYTES {
             self.backlogged_until = now + RECOVERY_PERIOD;
         }

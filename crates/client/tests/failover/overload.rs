@@ -54,7 +54,6 @@ fn failovers_past_saturation_resubmit_a_bounded_share() {
 
 /// KB412.
 #[test]
-#[should_panic = "resubmissions exceed a fifth"]
 fn failovers_between_saturated_validators_of_release_0_4_resubmit_a_bounded_share() {
     assert_resubmissions_are_bounded(false);
 }
@@ -169,4 +168,33 @@ fn a_backlog_that_outlasts_its_deadlines_goes_after_the_timely_transfers() {
         ),
         "{ages_ms:?}"
     );
+}
+
+/// Returns the time in which validators of release 0.4.0 finalize 40,000 transfers that are submitted at once.
+fn measure_drain_ms(regions: &str, agreement_ms: u64, halt_ms: u64) -> u64 {
+    let mut network = Network::start_release(regions, 0, false);
+    (network.batch_capacity, network.agreement_ms) = (400, agreement_ms);
+    let start_ms = network.now_ms;
+    (0..40_000).for_each(|_| _ = network.submit_transfer());
+    network.run_for(10_000);
+    network.is_halted = true;
+    network.run_for(halt_ms);
+    network.is_halted = false;
+    network.drain_transfers();
+    assert!(network.abandoned.is_empty());
+    network.now_ms - start_ms - halt_ms - agreement_ms
+}
+
+/// Full batches need 25 s.
+#[test]
+fn the_estimated_window_costs_under_a_tenth_of_the_throughput() {
+    for regions in ["a", "aab"] {
+        for (agreement_ms, halt_ms) in [(270, 0), (2000, 0), (270, 8000)] {
+            let drain_ms = measure_drain_ms(regions, agreement_ms, halt_ms);
+            assert!(
+                drain_ms <= 27_500,
+                "{regions} {agreement_ms} {halt_ms}: {drain_ms}"
+            );
+        }
+    }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use super::{Canary, Selector};
 use crate::failover::message::{EndpointIndex, HOME, Time};
 use crate::failover::outbox::Outbox;
-use crate::failover::timing::{CANARY_PROBE_INTERVAL, SATURATED_LATENCY_RATIO, estimate_latency};
+use crate::failover::timing::{
+    CANARY_PROBE_INTERVAL, MAX_STALL_TIMEOUT, SATURATED_LATENCY_RATIO, estimate_latency,
+};
 
 impl Selector {
     /// Returns the latency that the active validator has now: a lasting one, or that of a transfer
@@ -60,6 +62,19 @@ impl Selector {
             .canary_backoff
             .start_delay(now);
         Some(endpoint)
+    }
+
+    /// Returns the latency beyond which the bank has a backlog. A canary passes that, and so measures the
+    /// chain. Without a standby for one, the result is the maximum.
+    pub fn get_window_period(&self) -> Duration {
+        let mut standbys = self.standbys.iter();
+        let is_measured = standbys.any(|index| self.endpoints.states[*index].answered_at.is_some());
+        let chain_latency = match self.canary_latency {
+            _ if !is_measured => MAX_STALL_TIMEOUT,
+            Duration::MAX => 2 * self.timing.slot_interval,
+            latency => latency.min(MAX_STALL_TIMEOUT),
+        };
+        chain_latency + self.timing.get_late_threshold()
     }
 
     fn is_canary_faster(&self, now: Time, canary: &Canary, active_latency: Duration) -> bool {
