@@ -27,6 +27,7 @@ impl RecordThrottle {
             GovernanceRecord::Suspension { member, .. } => Author::Member(member),
             GovernanceRecord::Validator { validator, .. }
             | GovernanceRecord::PostDatedTimes { validator, .. } => Author::Validator(validator),
+            GovernanceRecord::Leaders { report, .. } => Author::Validator(report.validator),
         };
         let (latest_slot, authors) = &mut *self.0.lock();
         if *latest_slot < slot {

@@ -131,6 +131,9 @@ pub struct Config {
     pub max_leader_timeout_ms: u64,
     /// How long before a slot's start a batch should reach its leader.
     pub seal_margin_ms: u64,
+    /// Reports this validator's round trip, so that central regions lead (S9). Turn it off on more than
+    /// `f` validators to draw leaders evenly, which costs about 25 ms. See `journal/central-leaders.md`.
+    pub central_leaders: bool,
     /// Number of unverified transfers that starts a signature check before its deadline.
     pub verification_batch_size: usize,
     /// A validator that is further behind skips to a recent state (R11).
@@ -161,6 +164,7 @@ impl Default for Config {
             batch_routing: BatchRouting::default(),
             max_leader_timeout_ms: 8_000,
             seal_margin_ms: 20,
+            central_leaders: true,
             verification_batch_size: 4_096,
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,

@@ -302,6 +302,22 @@ impl Peers {
             .unwrap_or(timing::DEFAULT_ROUND_TRIP_MS)
     }
 
+    /// Lists the round trips without queueing to all validators that were ever measured, in ascending order.
+    pub fn list_base_round_trips_ms(&self) -> Vec<u64> {
+        let get_round_trip_ms = |peer| match peer == self.own_index {
+            true => Some(0),
+            false => Some(
+                self.peers[peer]
+                    .base_round_trip_ms?
+                    .min(timing::MAX_ROUND_TRIP_MS),
+            ),
+        };
+        let validators = self.committee.iter_validators();
+        let mut round_trips_ms = Vec::from_iter(validators.filter_map(get_round_trip_ms));
+        round_trips_ms.sort_unstable();
+        round_trips_ms
+    }
+
     /// Returns the round trip to `peer`, which the peer can inflate, up to that of the farthest
     /// validator, or in the own region up to that of the quorum.
     pub fn get_plausible_round_trip_ms(&self, peer: ValidatorIndex) -> u64 {

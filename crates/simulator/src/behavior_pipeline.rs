@@ -41,7 +41,8 @@ impl Simulation {
         mut hook: impl FnMut(&mut dyn Behavior, &mut Actor<'_>),
     ) {
         let (index, peers) = (self.nodes[node].validator, self.nodes[node].peers);
-        for behavior in &mut self.nodes[node].behaviors {
+        let has_started = self.queue.now_ms >= self.scenario.attack_start_ms;
+        for behavior in (self.nodes[node].behaviors.iter_mut()).filter(|_| has_started) {
             let mut actor = Actor {
                 index,
                 peers,

@@ -379,6 +379,12 @@ impl Simulation {
                 self.trace(format_args!("v{node} reports {impairment:?}"));
                 self.set_api_impairment(node, impairment);
             }
+            Action::ObserveStage {
+                stage, duration_ms, ..
+            } if self.nodes[node].is_honest => {
+                let region = self.scenario.get_region(self.nodes[node].validator);
+                (self.stage_times).record_duration(stage, region, duration_ms);
+            }
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())

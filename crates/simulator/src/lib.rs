@@ -62,7 +62,7 @@ mod workload;
 
 pub use benchmark::{
     Benchmark, BenchmarkOptions, BenchmarkReport, Figure, Limit, Measurement, Placement,
-    run_benchmark,
+    StageTimes, run_benchmark,
 };
 pub use byzantine::Misbehavior;
 pub use campaign::{SeedOptions, run_adversary, run_campaign, run_seed};

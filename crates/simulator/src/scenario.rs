@@ -179,6 +179,8 @@ pub struct Scenario {
     pub attacks_window: bool,
     /// In protocol version 4, banks also renew and cancel payments, and migrate their ids.
     pub attacks_identity: bool,
+    /// The mocks of Byzantine validators act from this time on.
+    pub attack_start_ms: u64,
 }
 
 fn sample_config(random: &mut impl Rng) -> Config {
@@ -253,6 +255,7 @@ impl Scenario {
             is_traced: false,
             attacks_window: false,
             attacks_identity: false,
+            attack_start_ms: 0,
             protocol_version: 4,
             genesis_seed: 0,
         }

@@ -12,7 +12,7 @@ use strum::EnumCount;
 
 use crate::adversary::Adversary;
 use crate::banks::{BankTask, Banks};
-use crate::benchmark::TrafficClass;
+use crate::benchmark::{StageTimes, TrafficClass};
 use crate::chain::Chain;
 use crate::cost::{Meter, Processor};
 use crate::crypto::Keyring;
@@ -57,6 +57,7 @@ pub struct Simulation {
     pub(crate) sync_traffic: SyncTraffic,
     /// What honest validators have sent, by class.
     pub(crate) sent_bytes: [u64; TrafficClass::COUNT],
+    pub(crate) stage_times: StageTimes,
     /// Excludes the events of running processes.
     pub(crate) summary: Summary,
 }
@@ -148,6 +149,7 @@ impl Simulation {
             meter,
             sync_traffic: SyncTraffic::default(),
             sent_bytes: Default::default(),
+            stage_times: StageTimes::default(),
             summary: Summary::default(),
             scenario,
             keyring,

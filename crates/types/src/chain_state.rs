@@ -592,6 +592,7 @@ impl ChainState {
             ..self.clone()
         };
         (operations.iter()).for_each(|operation| state.leaders.execute_operation(operation));
+        (state.leaders).execute_reports(self.get_configuration(), block);
         state.leaders.append_block(
             state
                 .governance

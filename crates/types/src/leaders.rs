@@ -1,15 +1,17 @@
 //! The leaders of each slot (S6). See `journal/leader-selection.md`.
 
-use std::collections::BTreeSet;
+mod preference;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::preference::{LeaderObservation, LeaderPreference, LeaderReport};
 use crate::governance::Operation;
 use crate::legacy::ProtocolVersion;
-use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
+use crate::{Block, Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
 
 /// Backups are preferably the first leaders of this many slots earlier. Validators have just seen
 /// whether those work, so they seldom wait for two deadlines in one slot.
@@ -63,24 +65,23 @@ struct SlotLeaders(
     Vec<ValidatorIndex>,
 );
 
-/// The leaders of the `window` slots after a finalized one. They depend only on the headers through it.
+/// The leaders of the `window` slots after a finalized one. They depend only on the blocks through it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderSchedule {
-    /// See [`Operation::SetLeaderRegions`].
-    preferred_regions: Arc<Vec<String>>,
+    preference: LeaderPreference,
     finalized: Slot,
     slots: Vec<SlotLeaders>,
     failed: FailedLeaders,
 }
 
-/// It precedes the preferred regions, if there are any, in place of the finalized slot. Earlier
-/// protocol versions have no such list.
-const REGIONS_MARKER: Slot = Slot(u64::MAX);
+/// It precedes a preference that is not empty, in place of the finalized slot. Earlier protocol
+/// versions have none.
+const PREFERENCE_MARKER: Slot = Slot(u64::MAX);
 
 impl BorshSerialize for LeaderSchedule {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if !self.preferred_regions.is_empty() {
-            (REGIONS_MARKER, &self.preferred_regions).serialize(writer)?;
+        if self.preference != LeaderPreference::default() {
+            (PREFERENCE_MARKER, &self.preference).serialize(writer)?;
         }
         self.finalized.serialize(writer)?;
         codec::write_list(&self.slots, writer)?;
@@ -90,12 +91,12 @@ impl BorshSerialize for LeaderSchedule {
 
 impl BorshDeserialize for LeaderSchedule {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (preferred_regions, finalized) = match Slot::deserialize_reader(reader)? {
-            REGIONS_MARKER => BorshDeserialize::deserialize_reader(reader)?,
-            finalized => (Arc::default(), finalized),
+        let (preference, finalized) = match Slot::deserialize_reader(reader)? {
+            PREFERENCE_MARKER => BorshDeserialize::deserialize_reader(reader)?,
+            finalized => (LeaderPreference::default(), finalized),
         };
         Ok(Self {
-            preferred_regions,
+            preference,
             finalized,
             slots: codec::read_list(reader)?,
             failed: FailedLeaders::deserialize_reader(reader)?,
@@ -107,7 +108,7 @@ impl LeaderSchedule {
     /// Returns the schedule after `finalized`, which is slot 0 or a slot of protocol version 1.
     pub fn new(configuration: &Configuration, finalized: Slot) -> Self {
         let mut schedule = Self {
-            preferred_regions: Arc::default(),
+            preference: LeaderPreference::default(),
             finalized,
             slots: Vec::new(),
             failed: FailedLeaders::default(),
@@ -129,8 +130,20 @@ impl LeaderSchedule {
     /// Applies `operation` to the slots that are drawn from now on, if it concerns leaders.
     pub fn execute_operation(&mut self, operation: &Operation) {
         if let Operation::SetLeaderRegions { regions } = operation {
-            self.preferred_regions = regions.clone().into();
+            self.preference.listed_regions = regions.clone().into();
         }
+    }
+
+    /// Applies the reports in `block`, whose slot has `configuration`, to the slots that are drawn from now on.
+    pub fn execute_reports(&mut self, configuration: &Configuration, block: &Block) {
+        if configuration.get_rules().has_leader_reports() {
+            self.preference.execute_reports(configuration, block);
+        }
+    }
+
+    /// Returns what ranks the regions (S9).
+    pub fn get_preference(&self) -> &LeaderPreference {
+        &self.preference
     }
 
     /// Advances by the next slot, which has `header` and started at `start_ms`. `configuration` is
@@ -165,11 +178,17 @@ impl LeaderSchedule {
     fn extend_window(&mut self, configuration: &Configuration) {
         let slot = self.finalized.next() + self.slots.len() as u64;
         let view_count = configuration.get_parameters().backup_views as usize + 1;
-        self.slots
-            .push(SlotLeaders(match configuration.get_rules() {
-                ProtocolVersion::V1 => rotate_leaders(configuration, slot, view_count),
-                _ => self.draw_leaders(configuration, slot, view_count),
-            }));
+        let mut ranks = self.preference.rank_regions(configuration, slot);
+        // With a shorter history, the preferred regions could have under `f + 1` leaders in all (L5).
+        ranks.retain(|_, _| configuration.get_max_faults() <= self.slots.len());
+        let leaders = match configuration.get_rules() {
+            ProtocolVersion::V1 => rotate_leaders(configuration, slot, view_count),
+            _ => self.draw_leaders(configuration, slot, view_count, &ranks),
+        };
+        if !ranks.is_empty() {
+            self.preference.last_preferred = slot;
+        }
+        self.slots.push(SlotLeaders(leaders));
     }
 
     fn draw_leaders(
@@ -177,6 +196,7 @@ impl LeaderSchedule {
         configuration: &Configuration,
         slot: Slot,
         view_count: usize,
+        region_ranks: &BTreeMap<&str, u16>,
     ) -> Vec<ValidatorIndex> {
         let (validators, max_faults) = (
             configuration.get_validators(),
@@ -200,13 +220,10 @@ impl LeaderSchedule {
         let earlier = self.slots.iter().rev().map(|leaders| leaders.0[0]);
         let recent: BTreeSet<_> = earlier.clone().take(max_faults).collect();
         let is_rested = |info: &&ValidatorInfo| !recent.contains(&info.index);
-        // With a shorter history, the preferred regions could have under `f + 1` leaders in all (L5).
-        let first = if !self.preferred_regions.is_empty() && max_faults <= self.slots.len() {
+        let first = if !region_ranks.is_empty() {
             // Backups prefer no tried leaders here, since too few of those are in other regions (L5).
-            (eligible.iter().copied().filter(is_rested)).min_by_key(|info| {
-                let mut regions = self.preferred_regions.iter();
-                (regions.position(|region| *region == info.region)).unwrap_or(usize::MAX)
-            })
+            (eligible.iter().copied().filter(is_rested))
+                .min_by_key(|info| region_ranks.get(&*info.region).unwrap_or(&u16::MAX))
         } else {
             let candidates =
                 exclude_regions(configuration, eligible.clone(), earlier.clone(), max_faults);

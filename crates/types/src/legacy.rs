@@ -49,6 +49,11 @@ impl ProtocolVersion {
         self >= Self::V3
     }
 
+    /// Returns whether validators rank the regions by their reports (S9).
+    pub fn has_leader_reports(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether a leader that was skipped before its slot started keeps its turns (S6).
     pub(crate) fn keeps_skipped_leaders(self) -> bool {
         self >= Self::V4

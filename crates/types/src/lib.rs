@@ -90,7 +90,9 @@ pub use identity::{
 };
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
-pub use leaders::{FailedLeaders, LeaderSchedule};
+pub use leaders::{
+    FailedLeaders, LeaderObservation, LeaderPreference, LeaderReport, LeaderSchedule,
+};
 pub use legacy::ProtocolVersion;
 pub use marker::{ImportedId, Marker};
 pub use merkle::Sibling;

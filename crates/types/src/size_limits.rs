@@ -28,7 +28,7 @@ const IDENTITY_BYTES: usize = 4 + 8 + 8 + 1 + 17;
 const ACCOUNT_BYTES: usize = 512;
 /// The links and leaders of 64 slots with 65 views each, the failed leaders and the preferred regions.
 const MAX_SCHEDULE_BYTES: usize = 32 << 10;
-/// A validator as a participant, with its review count, its last move, the fixed fields of its
+/// A validator as a participant, with its review count, its last move, its round trip, the fixed fields of its
 /// dealing, and its encrypted shares in two coin keys.
 const MAX_PARTICIPANT_BYTES: usize = MAX_VALIDATOR_BYTES + 512;
 /// In one dealing: a share, a third of a commitment, and a revealed share with its index.

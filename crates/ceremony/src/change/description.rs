@@ -102,11 +102,11 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
             "Stop enforcing net debit caps. Every member can pay any amount.".to_owned()
         }
         Operation::SetLeaderRegions { regions } if regions.is_empty() => {
-            "Draw leaders evenly from all regions.".to_owned()
+            "Prefer leaders in the regions that validators measure as central.".to_owned()
         }
-        Operation::SetLeaderRegions { regions } => format!(
-            "Prefer leaders in {regions:?}, in that order. Faulty validators there can lead nearly all slots."
-        ),
+        Operation::SetLeaderRegions { regions } => {
+            format!("Prefer leaders in {regions:?}, in that order.")
+        }
         Operation::SetCycleSchedule { schedule: None } => {
             "Close cycles only at the settlement agent's request.".to_owned()
         }

@@ -86,6 +86,12 @@ impl Instance {
             && (!self.has_last_leader(context, view) || self.has_only_suspects(context))
         {
             Some(Event::TimedOutFailedLeader)
+        } else if view == View(0)
+            && (context.chain.state.get_leaders().get_preference())
+                .get_waived_slots()
+                .contains(&self.slot)
+        {
+            (!self.has_last_leader(context, view)).then_some(Event::TimedOutBySuspension)
         } else {
             (context.peers.is_slow_leader(leader) && !self.has_last_leader(context, view))
                 .then_some(Event::TimedOutEarly)

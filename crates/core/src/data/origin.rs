@@ -56,6 +56,8 @@ pub(crate) struct Origin {
     clock: SealClock,
     /// The finalized slot at the latest resend. The usual relays may be why the batch was lost.
     resent_at: Option<Slot>,
+    /// The batches with a target through this slot may be late for a cause that is no leader's (S9).
+    excused_through: Slot,
 }
 
 impl Origin {
@@ -70,6 +72,7 @@ impl Origin {
             sealed: Vec::new(),
             clock: SealClock::default(),
             resent_at: None,
+            excused_through: Slot(0),
         }
     }
 

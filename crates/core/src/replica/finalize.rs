@@ -156,6 +156,9 @@ impl Replica {
         pool.retire_superseded_batches(context, link.slot);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
+        let is_omission = self.origin.detect_omission(context, pool, finalized);
+        let report = (self.leader_reporter).poll_report(context, &mut self.outbox, is_omission);
+        (self.origin.records).add_records(context, None, report.as_slice());
         self.advance_window(self.context.chain.get_window_end());
     }
 

@@ -53,6 +53,7 @@ impl Restorer {
         let mut replica = Replica {
             proof_chain: Default::default(),
             key_generation: Default::default(),
+            leader_reporter: Default::default(),
             trusted_configuration,
             verified_successors: Default::default(),
             applied_membership: None,

@@ -81,8 +81,8 @@ struct Operations {
     /// Closes cycles at fixed times, such as 24h,16h for 16:00 UTC each day, or with `none` only at the agent's request.
     #[arg(long, value_name = "INTERVAL[,OFFSET]|none", value_parser = parse_schedule)]
     cycle_schedule: Option<Operation>,
-    /// Prefers leaders in these regions, the most central first, or with no region draws them evenly
-    /// again. It needs protocol version 4 in force.
+    /// Prefers leaders in these regions, the best first, or with no region in those that validators
+    /// measure as central. It needs protocol version 4 in force.
     #[arg(long, value_name = "REGION", num_args = 0..)]
     leader_regions: Option<Vec<String>>,
     /// Switches to the next protocol version. This cannot be undone.

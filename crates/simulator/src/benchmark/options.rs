@@ -5,6 +5,8 @@ use super::schedule::Schedule;
 use crate::scenario::TransferSizes;
 use crate::{BankLoad, Misbehavior, Scenario, ValidatorSet};
 
+/// The leaders are drawn this long ahead.
+const WINDOW_MS: u64 = 16_000;
 const RESEND_AFTER_MS: u64 = 2_000;
 /// The deadline of an instant payment.
 pub(super) const SHORT_LIFETIME_MS: u64 = 10_000;
@@ -142,12 +144,15 @@ pub struct BenchmarkOptions {
     /// Validators that would be cut off freeze instead, with their sockets open.
     #[arg(long, conflicts_with = "cut_direction")]
     pub freeze: bool,
-    /// Prefers leaders in us-east and us-west. The change takes effect in a longer warm-up.
+    /// Draws leaders evenly from all regions. That needs no warm-up for the ranking to take effect.
     #[arg(long)]
-    pub central_leaders: bool,
+    pub even_leaders: bool,
     /// Banks sign bundles instead of single transfers.
     #[arg(long)]
     pub bundles: bool,
+    /// The Byzantine validators behave correctly until the ranking of regions has taken effect.
+    #[arg(long, requires = "misbehaviors")]
+    pub late_attack: bool,
     /// What the Byzantine validators do from the start, separated by commas.
     #[arg(long, value_delimiter = ',')]
     pub misbehaviors: Vec<Misbehavior>,
@@ -172,6 +177,14 @@ impl BenchmarkOptions {
         }
     }
 
+    /// Returns the time without load and attacks in which the ranking of regions takes effect (S9).
+    pub(super) fn get_ranking_ms(&self) -> u64 {
+        let is_awaited = !self.even_leaders
+            && self.protocol_version >= 4
+            && (self.misbehaviors.is_empty() || self.late_attack);
+        u64::from(is_awaited) * WINDOW_MS
+    }
+
     /// Returns the transfers a second that full blocks hold.
     pub(super) fn compute_capacity(&self, scenario: &Scenario) -> u64 {
         let transfer_count = self.max_block_bytes / self.get_transfer_sizes().mean_bytes;
@@ -188,7 +201,6 @@ impl BenchmarkOptions {
             let joining_count = scenario.validator_count.div_ceil(10).min(unused_count);
             scenario = scenario.with_changes(joining_count);
         }
-        scenario.changes_configuration |= self.central_leaders;
         scenario.cpu_cost_factor = self.cpu_cost_factor;
         scenario.link_mbit_s = self.link_mbit_s;
         scenario.is_traced = self.trace;
@@ -198,6 +210,7 @@ impl BenchmarkOptions {
         }
         for config in &mut scenario.configs {
             config.seal_margin_ms = self.seal_margin_ms;
+            config.central_leaders = !self.even_leaders;
             if self.benchmark == Benchmark::Asynchrony {
                 scenario.parameters.backup_views = 0;
                 config.max_leader_timeout_ms = 0;
@@ -210,6 +223,7 @@ impl BenchmarkOptions {
                 .extend(byzantine.iter().map(|validator| (validator, *misbehavior)));
         }
         let schedule = Schedule::new(self, &scenario);
+        scenario.attack_start_ms = u64::from(self.late_attack) * schedule.start_ms;
         scenario.bank_load = Some(self.create_load(&scenario, &schedule));
         (scenario, schedule)
     }

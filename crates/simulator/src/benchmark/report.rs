@@ -4,7 +4,7 @@ use std::fmt;
 
 use delmora_client::failover::Counters;
 
-use super::Limit;
+use super::{Limit, StageTimes};
 use crate::{Latency, Summary};
 
 /// The result of [`crate::run_benchmark`]. Latencies cover all banks but the bulk bank of `overload`.
@@ -53,6 +53,8 @@ pub struct BenchmarkReport {
     pub goodput_share: f64,
     /// The offered and the applied transfers a second in each surge.
     pub surge_goodputs: Vec<(u64, u64)>,
+    /// Of the honest validators, from the end of the warm-up.
+    pub stage_times: StageTimes,
     pub summary: Summary,
 }
 
@@ -91,6 +93,7 @@ impl fmt::Display for BenchmarkReport {
             self.overall, self.settled, self.honest_home, self.small_banks
         )?;
         self.format_recovery(formatter)?;
+        writeln!(formatter, "{}", self.stage_times)?;
         let sum_counter =
             |get_count: fn(&Counters) -> u64| self.bank_counters.iter().map(get_count).sum::<u64>();
         writeln!(

@@ -1,8 +1,10 @@
 //! Drives a simulation through its schedule, and samples what the chain does not record.
 
-use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule, WARMUP_MS};
+use delmora_types::Slot;
+
+use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule};
 use super::timeline::Timeline;
-use super::{BenchmarkOptions, BenchmarkReport};
+use super::{BenchmarkOptions, BenchmarkReport, StageTimes};
 use crate::violation::require;
 use crate::{Fault, PlannedChange, Simulation, ValidatorSet, Verdict};
 
@@ -24,6 +26,9 @@ pub(super) struct Run {
     /// When a block followed the last outage, and when the returning validators were at the tip.
     pub first_block_ms: Option<u64>,
     pub at_tip_ms: Option<u64>,
+    /// The CPU time and the finalized slot at the start of the load.
+    pub idle_busy_us: u64,
+    pub idle_tip: Slot,
     timeline: Option<Timeline>,
 }
 
@@ -113,13 +118,13 @@ impl Run {
             returning,
             ..
         } = self.schedule;
-        if options.central_leaders {
-            (self.simulation).plan_change(0, PlannedChange::SetLeaderRegions);
-            // Most of this warm-up needs no load, unless attackers are measured from the start.
-            (self.simulation).set_load_running(!options.misbehaviors.is_empty());
-            self.advance_to(self.schedule.start_ms - WARMUP_MS)?;
-            self.simulation.set_load_running(true);
-        }
+        self.simulation.set_load_running(false);
+        self.advance_to(options.get_ranking_ms())?;
+        self.simulation.set_load_running(true);
+        self.idle_busy_us = self.simulation.get_busy_us();
+        self.idle_tip = self.simulation.get_tip();
+        self.advance_to(self.schedule.start_ms)?;
+        self.simulation.stage_times = StageTimes::default();
         self.advance_to(onset_ms)?;
         if !frozen.is_empty() {
             self.simulation.start_fault(Fault::Pause(frozen))?;
@@ -176,6 +181,8 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
         peak_pool_bytes: 0,
         first_block_ms: None,
         at_tip_ms: None,
+        idle_busy_us: 0,
+        idle_tip: Slot(0),
         timeline: options.timeline.then(Timeline::default),
     };
     if let delay_ms @ 1.. = options.fsync_delay_ms {

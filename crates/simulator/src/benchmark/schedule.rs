@@ -8,9 +8,7 @@ use super::{Benchmark, BenchmarkOptions};
 use crate::{Crash, Fault, LinkEffect, Scenario, ValidatorSet};
 
 /// Connections and rejoins end within this time.
-pub(super) const WARMUP_MS: u64 = 4_000;
-/// A change of the leaders takes effect after this long.
-const WINDOW_MS: u64 = 16_000;
+const WARMUP_MS: u64 = 4_000;
 /// Faults start after this much of the measurement.
 const HEALTHY_MS: u64 = 2_000;
 pub(super) const MIN_DEFAULT_DURATION_MS: u64 = 20_000;
@@ -125,7 +123,7 @@ impl Schedule {
     pub fn new(options: &BenchmarkOptions, scenario: &Scenario) -> Self {
         let (frozen, returning) = select_faulty(options.benchmark, scenario);
         // The seed also picks the phase of the onset relative to slots and statuses.
-        let start_ms = WARMUP_MS + u64::from(options.central_leaders) * WINDOW_MS;
+        let start_ms = WARMUP_MS + options.get_ranking_ms();
         let onset_ms = start_ms + HEALTHY_MS + options.seed.wrapping_mul(317) % 1_000;
         let (rate, capacity) = (u64::from(options.rate), options.compute_capacity(scenario));
         let (base_rate, surge_rates) = match options.benchmark {

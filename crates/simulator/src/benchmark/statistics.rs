@@ -130,7 +130,8 @@ impl Run {
         let (onset_ms, end_ms) = (schedule.onset_ms, schedule.end_ms);
         let (latencies, heal_ms) = (simulation.get_latencies(), schedule.get_heal_ms());
         let (start_ms, settled_ms) = if !options.misbehaviors.is_empty() {
-            (0, ATTACK_SETTLING_MS)
+            let start_ms = simulation.scenario.attack_start_ms;
+            (start_ms, start_ms + ATTACK_SETTLING_MS)
         } else if schedule.slow_disks.is_empty() {
             (schedule.start_ms, onset_ms + FAULT_SETTLING_MS)
         } else {
@@ -152,7 +153,8 @@ impl Run {
             let goodput = self.compute_goodput(start + SURGE_SETTLING_MS..end + SURGE_SETTLING_MS);
             (surge.rate, goodput)
         });
-        let totals = BlockTotals::new(simulation, 1..=simulation.get_tip().0);
+        let totals = BlockTotals::new(simulation, self.idle_tip.0 + 1..=simulation.get_tip().0);
+        let load_ms = simulation.get_now_ms() - options.get_ranking_ms();
         let honest = simulation.scenario.get_honest_validators();
         let has_honest_home = |bank: usize| {
             is_regular(bank) && honest.contains(simulation.banks.banks[bank].endpoints[0])
@@ -173,8 +175,8 @@ impl Run {
             normalization_ms: cleared_ms.and_then(|time_ms| self.find_normalization_ms(time_ms)),
             healthy_message_rate: self.get_peak_message_rate(onset_ms - 1_000..onset_ms),
             peak_message_rate: self.get_peak_message_rate(onset_ms..end_ms),
-            cores_per_validator: simulation.get_busy_us() as f64
-                / (1_000 * simulation.get_now_ms() * honest.len() as u64) as f64,
+            cores_per_validator: (simulation.get_busy_us() - self.idle_busy_us) as f64
+                / (1_000 * load_ms * honest.len() as u64) as f64,
             peak_pool_bytes: self.peak_pool_bytes,
             bank_counters: (simulation.banks.banks.iter())
                 .map(|bank| bank.failover.get_counters())
@@ -184,6 +186,7 @@ impl Run {
             expired_share: totals.compute_share(totals.expired_count),
             goodput_share: self.compute_goodput(busy_ms) as f64 / schedule.capacity.max(1) as f64,
             surge_goodputs: surge_goodputs.collect(),
+            stage_times: simulation.stage_times.clone(),
             summary: simulation.get_summary(),
         }
     }

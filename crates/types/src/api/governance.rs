@@ -160,7 +160,9 @@ impl RecordRequest {
                 last_slot,
                 signature,
             },
-            GovernanceRecord::Validator { .. } | GovernanceRecord::PostDatedTimes { .. } => {
+            GovernanceRecord::Validator { .. }
+            | GovernanceRecord::PostDatedTimes { .. }
+            | GovernanceRecord::Leaders { .. } => {
                 return None;
             }
             GovernanceRecord::Settlement { record, signature } => {

@@ -90,9 +90,7 @@ pub enum Operation {
     /// this many validators beyond a quorum (G4). It is between 1 and that set's `f`.
     RequireFaultMargin { fault_margin: u32 },
     /// From protocol version 4 on, takes each slot's first leader from the first of `regions` that
-    /// has a validator who led none of the last `f` slots (S6). An empty list restores the even draw.
-    // Off by default: it gains about 20 ms, but faulty validators in those regions can then lead `f`
-    // of every `f + 1` slots. Use it if their operators are trusted. See `journal/healthy-path.md`.
+    /// has a validator who led none of the last `f` slots (S6). An empty list restores the measured ranking (S9).
     SetLeaderRegions { regions: Vec<String> },
 }
 

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Change, Dealing};
 use crate::settlement::AgentRecord;
 use crate::{
-    Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, PostDatedTimes, Result, SecretKey,
-    Signature, SignatureSet, Slot, ValidatorIndex, build_signed_message, codec,
+    Batch, CoinSecretShare, Error, Hash, LeaderReport, MemberId, MemberKey, PostDatedTimes, Result,
+    SecretKey, Signature, SignatureSet, Slot, ValidatorIndex, build_signed_message, codec,
 };
 
 /// What one validator, or one participant of a [`super::ValidatorChange`], may do alone.
@@ -97,6 +97,11 @@ pub enum GovernanceRecord {
         times: PostDatedTimes,
         signature: Signature,
     },
+    /// A validator's input to the leader schedule (S9).
+    Leaders {
+        report: LeaderReport,
+        signature: Signature,
+    },
 }
 
 const CHANGE_TAG: u8 = 0;
@@ -106,6 +111,7 @@ const VALIDATOR_TAG: u8 = 2;
 const EXPIRING_CHANGE_TAG: u8 = 3;
 const SETTLEMENT_TAG: u8 = 4;
 const POST_DATED_TIMES_TAG: u8 = 5;
+const LEADERS_TAG: u8 = 6;
 
 impl BorshSerialize for GovernanceRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -135,6 +141,9 @@ impl BorshSerialize for GovernanceRecord {
                 times,
                 signature,
             } => (POST_DATED_TIMES_TAG, validator, times, signature).serialize(writer),
+            Self::Leaders { report, signature } => {
+                (LEADERS_TAG, report, signature).serialize(writer)
+            }
         }
     }
 }
@@ -169,6 +178,10 @@ impl BorshDeserialize for GovernanceRecord {
             POST_DATED_TIMES_TAG => Self::PostDatedTimes {
                 validator: ValidatorIndex::deserialize_reader(reader)?,
                 times: PostDatedTimes::deserialize_reader(reader)?,
+                signature: Signature::deserialize_reader(reader)?,
+            },
+            LEADERS_TAG => Self::Leaders {
+                report: LeaderReport::deserialize_reader(reader)?,
                 signature: Signature::deserialize_reader(reader)?,
             },
             tag => return Err(Error::reject_field("record", format!("unknown tag {tag}")).into()),
@@ -216,6 +229,11 @@ impl GovernanceRecord {
     /// Decodes [`Batch::get_record`].
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         codec::decode_value("record", bytes)
+    }
+
+    /// Decodes only a [`Self::Leaders`], since a dealing's points are costly to decode.
+    pub(crate) fn decode_leader_report(bytes: &[u8]) -> Option<(LeaderReport, Signature)> {
+        codec::decode_value("record", bytes.strip_prefix(&[LEADERS_TAG])?).ok()
     }
 
     /// Returns the batch that carries this record.

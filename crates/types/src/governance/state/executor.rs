@@ -119,6 +119,10 @@ impl<'a> Executor<'a> {
             } => self.execute_action(validator, action, &signature),
             // The settlement state and the identity state execute them, after the block's transfers.
             GovernanceRecord::Settlement { .. } | GovernanceRecord::PostDatedTimes { .. } => Ok(()),
+            GovernanceRecord::Leaders { .. } => Err(Error::reject_field(
+                "record",
+                "only its signer offers a leader report, and the leader schedule executes it",
+            )),
         }
     }
 
