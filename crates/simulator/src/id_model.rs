@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Verdict;
 use crate::violation::require;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct IdRecord {
     /// No body may use the id any more.
     is_closed: bool,
@@ -130,8 +130,9 @@ impl IdModel {
             require!(
                 self.allows_outcome(transfer, outcome, timestamp_ms, identity),
                 ExactlyOnce,
-                "slot {slot}, stamped {timestamp_ms}, gives {outcome:?} to {:?}",
-                transfer.to_body()
+                "slot {slot}, stamped {timestamp_ms}, gives {outcome:?} to {:?}, which has {:?} under {limits:?}",
+                transfer.to_body(),
+                self.ids.get(&transfer.get_key())
             );
             self.record_outcome(transfer, outcome);
         }
@@ -243,11 +244,14 @@ impl IdModel {
         if matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated) {
             self.refused_bodies.insert(transfer.compute_body_hash());
         }
+        let key = transfer.get_key();
+        let member = self.members.entry(key.debtor_member).or_default();
+        // Another body may have used the marker's fixed id, which must not prevent the migration.
+        member.needs_migration &=
+            !(outcome == Outcome::Conflict && transfer.get_marker() == Some(Marker::Migrated));
         if !outcome.uses_id() {
             return;
         }
-        let key = transfer.get_key();
-        let member = self.members.entry(key.debtor_member).or_default();
         member.count += u64::from(read_time_ms(key.id).is_none());
         let mut closed_ids = vec![key.id];
         match transfer.get_marker() {

@@ -545,6 +545,8 @@ fn a_set_with_a_fault_margin_waits_until_its_successor_has_one() -> Verdict {
     let latest = simulation.get_latest_validators();
     assert_eq!(latest, (0..4).into(), "the new set has no fault margin");
     simulation.end_fault(absence)?;
+    // The margin needs all four, and `require_reconfiguration` stops a random validator.
+    simulation.require_planned_changes()?;
     simulation.require_reconfiguration()?;
     assert_eq!(simulation.get_latest_validators(), (4..8).into());
     Ok(())
