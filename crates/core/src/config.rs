@@ -163,7 +163,7 @@ impl Default for Config {
             vote_routing: VoteRouting::default(),
             batch_routing: BatchRouting::default(),
             max_leader_timeout_ms: 8_000,
-            seal_margin_ms: 20,
+            seal_margin_ms: 10,
             central_leaders: true,
             verification_batch_size: 4_096,
             // Range sync executes these in about a minute, and leaves no gap to restore.

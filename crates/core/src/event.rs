@@ -21,6 +21,7 @@ pub enum Event {
     ProposedFreshBlock,
     ProposedLockedBlock,
     ProposedBeforeSync,
+    ProposedBeforeVerification,
     LockAdopted,
     TimedOutByDeadline,
     TimedOutEarly,

@@ -16,6 +16,8 @@ use crate::timing::{self, Timing};
 use crate::validator_table::ValidatorTable;
 use crate::{Committee, Membership, Mutation, Now, PeerReport, Setup};
 
+/// A peer whose status is further behind has a queue that would delay the batches that it relays.
+const MAX_RELAY_LAG_SLOTS: u64 = 2;
 const MAX_LEADER_LAG_SLOTS: u64 = 2 * MAX_ACTIVE_SLOTS;
 /// The highest protocol version of release 0.4.0.
 const LAST_LEGACY_VERSION: u32 = 3;
@@ -32,6 +34,8 @@ struct Peer {
     recovering_until_ms: u64,
     /// When its latest status arrived, it was too far behind for the live slots to be active (D1).
     is_lagging: bool,
+    /// See [`Peers::is_slow_relay`].
+    is_slow_relay: bool,
     /// Its latest report (L8), and when that expires.
     health: (Health, u64),
     /// See [`crate::Report::supported_versions`].
@@ -190,12 +194,14 @@ impl Peers {
         clock: &mut ClusterClock,
         sender: ValidatorIndex,
         status: Status,
+        own_finalized: Slot,
     ) -> bool {
         let now_ms = self.now_ms;
         let is_regional = self.is_regional(sender);
         let peer = &mut self.peers[sender];
         peer.status = Some((status, now_ms));
         peer.is_lagging = status.finalized + MAX_LEADER_LAG_SLOTS < self.honest_finalized;
+        peer.is_slow_relay = status.finalized + MAX_RELAY_LAG_SLOTS < own_finalized;
         self.is_stale = true;
         let Some(echo) = status.echo else {
             return status.is_probe;
@@ -302,18 +308,17 @@ impl Peers {
             .unwrap_or(timing::DEFAULT_ROUND_TRIP_MS)
     }
 
+    /// Returns the round trip to `peer` without queueing.
+    pub fn get_base_round_trip_ms(&self, peer: ValidatorIndex) -> u64 {
+        (self.get_round_trip_ms(peer)).min(self.peers[peer].base_round_trip_ms.unwrap_or(u64::MAX))
+    }
+
     /// Lists the round trips without queueing to all validators that were ever measured, in ascending order.
     pub fn list_base_round_trips_ms(&self) -> Vec<u64> {
-        let get_round_trip_ms = |peer| match peer == self.own_index {
-            true => Some(0),
-            false => Some(
-                self.peers[peer]
-                    .base_round_trip_ms?
-                    .min(timing::MAX_ROUND_TRIP_MS),
-            ),
-        };
-        let validators = self.committee.iter_validators();
-        let mut round_trips_ms = Vec::from_iter(validators.filter_map(get_round_trip_ms));
+        let measured = (self.committee.iter_validators())
+            .filter(|peer| *peer == self.own_index || self.peers[*peer].samples_ms[0].is_some());
+        let mut round_trips_ms =
+            Vec::from_iter(measured.map(|peer| self.get_base_round_trip_ms(peer)));
         round_trips_ms.sort_unstable();
         round_trips_ms
     }
@@ -355,6 +360,11 @@ impl Peers {
     /// Returns whether `peer` can be a collector or a relay.
     pub fn can_forward(&self, peer: ValidatorIndex) -> bool {
         !self.is_unreachable(peer) && !self.is_far_behind(peer)
+    }
+
+    /// D2: returns whether `peer` finalizes so late that it is probably short of CPU time.
+    pub fn is_slow_relay(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer].is_slow_relay
     }
 
     /// Returns whether live slots are above the window of `peer`, so that it drops their votes and

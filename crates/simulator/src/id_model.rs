@@ -130,7 +130,7 @@ impl IdModel {
             require!(
                 self.allows_outcome(transfer, outcome, timestamp_ms, identity),
                 ExactlyOnce,
-                "slot {slot}, stamped {timestamp_ms}, gives {outcome:?} to {:?}, which has {:?} under {limits:?}",
+                "slot {slot}, stamped {timestamp_ms}, gives {outcome:?} to {:?}, which has {:?}",
                 transfer.to_body(),
                 self.ids.get(&transfer.get_key())
             );

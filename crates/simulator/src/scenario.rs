@@ -345,6 +345,11 @@ impl Scenario {
         {
             (scenario.misbehaviors).push((validator, Misbehavior::OfferReplayer));
         }
+        if seed % 8 == 2
+            && let Some(&(validator, _)) = scenario.misbehaviors.first()
+        {
+            (scenario.misbehaviors).push((validator, Misbehavior::Censor));
+        }
         if seed % 3 == 1 {
             // Short outages then end in a state sync (R11).
             (scenario.configs.iter_mut()).for_each(|config| config.max_replayed_slots = 0);

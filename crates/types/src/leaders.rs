@@ -68,7 +68,7 @@ struct SlotLeaders(
 /// The leaders of the `window` slots after a finalized one. They depend only on the blocks through it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaderSchedule {
-    preference: LeaderPreference,
+    preference: Box<LeaderPreference>,
     finalized: Slot,
     slots: Vec<SlotLeaders>,
     failed: FailedLeaders,
@@ -80,7 +80,7 @@ const PREFERENCE_MARKER: Slot = Slot(u64::MAX);
 
 impl BorshSerialize for LeaderSchedule {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.preference != LeaderPreference::default() {
+        if *self.preference != LeaderPreference::default() {
             (PREFERENCE_MARKER, &self.preference).serialize(writer)?;
         }
         self.finalized.serialize(writer)?;
@@ -93,7 +93,7 @@ impl BorshDeserialize for LeaderSchedule {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (preference, finalized) = match Slot::deserialize_reader(reader)? {
             PREFERENCE_MARKER => BorshDeserialize::deserialize_reader(reader)?,
-            finalized => (LeaderPreference::default(), finalized),
+            finalized => (Box::default(), finalized),
         };
         Ok(Self {
             preference,
@@ -108,7 +108,7 @@ impl LeaderSchedule {
     /// Returns the schedule after `finalized`, which is slot 0 or a slot of protocol version 1.
     pub fn new(configuration: &Configuration, finalized: Slot) -> Self {
         let mut schedule = Self {
-            preference: LeaderPreference::default(),
+            preference: Box::default(),
             finalized,
             slots: Vec::new(),
             failed: FailedLeaders::default(),
@@ -186,7 +186,7 @@ impl LeaderSchedule {
             _ => self.draw_leaders(configuration, slot, view_count, &ranks),
         };
         if !ranks.is_empty() {
-            self.preference.last_preferred = slot;
+            self.preference.record_preferred_slot(slot);
         }
         self.slots.push(SlotLeaders(leaders));
     }

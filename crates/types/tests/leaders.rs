@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use delmora_types::dealer::deal_network;
 use delmora_types::governance::Operation;
 use delmora_types::{
-    FailedLeaders, Genesis, Hash, LeaderSchedule, Manifest, Parameters, Slot, ValidatorIndex,
+    Block, FailedLeaders, Genesis, Hash, LeaderObservation, LeaderReport, LeaderSchedule, Manifest,
+    Parameters, SecretKey, Slot, ValidatorIndex,
 };
 
 /// The delay of a block whose slot has waited for a leader.
@@ -14,6 +15,7 @@ const DEADLINE_MS: u64 = 200;
 #[derive(Clone)]
 struct Chain {
     genesis: Genesis,
+    keys: Vec<SecretKey>,
     schedule: LeaderSchedule,
     finalized: Slot,
 }
@@ -28,12 +30,55 @@ impl Chain {
             )
         };
         let validators: Vec<_> = (0..validator_count).map(describe_validator).collect();
-        let genesis = deal_network(1, parameters, &validators, 1).unwrap().genesis;
+        let network = deal_network(1, parameters, &validators, 1).unwrap();
+        let (genesis, keys) = (network.genesis, network.validator_keys.iter());
         Self {
+            keys: keys.map(|keys| keys.get_secret_key().clone()).collect(),
             schedule: LeaderSchedule::new(&genesis, Slot(0)),
             genesis,
             finalized: Slot(0),
         }
+    }
+
+    /// Finalizes a block with `reports`, each with the index of its signing key.
+    fn execute_reports(&mut self, reports: &[(usize, LeaderReport)]) {
+        let network_id = self.genesis.get_network_id();
+        let sign = |(key, report): &(usize, LeaderReport)| {
+            report.sign(&network_id, &self.keys[*key]).to_batch()
+        };
+        let batches = Vec::from_iter(reports.iter().map(sign));
+        let digests = batches.iter().map(|batch| batch.get_digest()).collect();
+        let slot = self.finalized.next();
+        let manifest = Manifest::new(slot, ValidatorIndex(0), 0, network_id, digests).unwrap();
+        (self.schedule).execute_reports(&self.genesis, &Block::new(manifest, batches).unwrap());
+        self.finalize_slots(1, 0, |_| true);
+    }
+
+    fn build_report(&self, index: usize, observation: LeaderObservation) -> (usize, LeaderReport) {
+        let report = LeaderReport {
+            validator: ValidatorIndex(index as u16),
+            slot: self.finalized,
+            observation,
+        };
+        (index, report)
+    }
+
+    fn report_round_trips(&mut self, indexes: impl Iterator<Item = usize>, by_region_ms: [u16; 4]) {
+        let build = |index| {
+            self.build_report(
+                index,
+                LeaderObservation::RoundTrip(Some(by_region_ms[index % 4])),
+            )
+        };
+        self.execute_reports(&Vec::from_iter(indexes.map(build)));
+    }
+
+    /// Returns the regions that lead view 0 in the second window from now.
+    fn list_leading_regions(&mut self) -> Vec<u16> {
+        let slots = self.finalize_slots(128, 0, |_| true);
+        Vec::from_iter(BTreeSet::from_iter(
+            slots[70..].iter().map(|leaders| leaders[0] % 4),
+        ))
     }
 
     /// Finalizes blocks of the first working leader, stamped `delay_ms` after the slot's start.
@@ -270,4 +315,63 @@ fn protocol_version_1_keeps_its_rotation() {
         chain.schedule,
         LeaderSchedule::new(&chain.genesis, chain.finalized)
     );
+}
+
+const ROUND_TRIPS_MS: [u16; 4] = [120, 98, 146, 70];
+
+#[test]
+fn a_quorum_of_reports_ranks_the_regions_by_their_medians() {
+    let mut chain = Chain::new(16, Parameters::new(0));
+    chain.report_round_trips(0..10, ROUND_TRIPS_MS);
+    assert_eq!(chain.list_leading_regions(), [0, 1, 2, 3]);
+    chain.report_round_trips(10..16, ROUND_TRIPS_MS);
+    assert_eq!(chain.list_leading_regions(), [1, 3]);
+    chain.report_round_trips([0, 4].into_iter(), [1; 4]);
+    assert_eq!(chain.list_leading_regions(), [1, 3]);
+    let encoded = borsh::to_vec(&chain.schedule).unwrap();
+    assert_eq!(
+        borsh::from_slice(&encoded).ok(),
+        Some(chain.schedule.clone())
+    );
+    chain.report_round_trips(0..16, [70, 75, 80, 89]);
+    assert_eq!(chain.list_leading_regions(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn forged_replayed_and_early_reports_and_those_of_version_3_change_nothing() {
+    let mut chain = Chain::new(4, Parameters::new(0));
+    let old = chain.build_report(0, LeaderObservation::RoundTrip(Some(1)));
+    chain.execute_reports(&[old]);
+    chain.report_round_trips(0..1, ROUND_TRIPS_MS);
+    let (_, report) = chain.build_report(0, LeaderObservation::RoundTrip(None));
+    let early = LeaderReport {
+        slot: Slot(u64::MAX),
+        ..report
+    };
+    chain.execute_reports(&[old, (1, report), (0, early)]);
+    let get_round_trip_ms =
+        |chain: &Chain| (chain.schedule.get_preference()).get_round_trip_ms(ValidatorIndex(0));
+    assert_eq!(get_round_trip_ms(&chain), Some(120));
+    chain.genesis = chain.genesis.with_protocol_version(3).unwrap();
+    chain.report_round_trips(0..1, [5; 4]);
+    assert_eq!(get_round_trip_ms(&chain), Some(120));
+}
+
+#[test]
+fn an_omission_suspends_the_ranking_for_twice_as_long_each_time() {
+    let mut chain = Chain::new(16, Parameters::new(0));
+    chain.report_round_trips(0..16, ROUND_TRIPS_MS);
+    chain.finalize_slots(100, 0, |_| true);
+    for expected_count in [256, 512, 1_024] {
+        let report = chain.build_report(5, LeaderObservation::Omission);
+        chain.execute_reports(&[report]);
+        let start = chain.finalized;
+        let waived = chain.schedule.get_preference().get_waived_slots();
+        assert_eq!(waived, start + 3..=start + 63);
+        let slots = chain.finalize_slots(expected_count + 64, 0, |_| true);
+        let last_remote = slots.iter().rposition(|leaders| leaders[0] % 2 == 0);
+        assert!((expected_count - 4..expected_count).contains(&(last_remote.unwrap() as u64)));
+        chain.execute_reports(&[report]);
+        assert_eq!(chain.list_leading_regions(), [1, 3]);
+    }
 }

@@ -6,7 +6,7 @@ use super::{Candidate, Instance, Reservation};
 use crate::agreement::Emission;
 use crate::chain::Schedule;
 use crate::context::Context;
-use crate::data::{DataStore, select_batches};
+use crate::data::{DataStore, may_propose_unverified, select_batches};
 use crate::message::{Lock, Proposal, VoteKind, build_proposal_message};
 use crate::outbox::Outbox;
 use crate::timers::{SlotTimer, Timer};
@@ -79,7 +79,15 @@ impl Instance {
             manifest.get_block_hash(),
             context.own_index,
         );
-        assert!(is_stored, "own block for slot {} is not stored", self.slot);
+        if !is_stored {
+            // A coin view has no deadline, so its proposer must be able to serve the block.
+            assert!(
+                context.committee.is_leader_view(self.view),
+                "own block for slot {} is not stored",
+                self.slot
+            );
+            outbox.count_event(Event::ProposedBeforeVerification);
+        }
         let message = build_proposal_message(&context.network_id, self.view, &manifest);
         let proposal = Proposal {
             manifest,
@@ -119,7 +127,10 @@ impl Instance {
         let timer = Timer::Slot(self.slot, SlotTimer::Propose);
         let arrival_deadline_ms =
             context.to_monotonic_ms(schedule.start_ms) + timing::MAX_ARRIVAL_WAIT_MS;
+        let takes_unverified = context.committee.is_leader_view(self.view)
+            && may_propose_unverified(context, &store.pool);
         if (store.pool.expedite_verification(self.slot)
+            && !takes_unverified
             && outbox
                 .timers
                 .poll_deadline(timer, deadline_ms, context.now)
@@ -133,7 +144,7 @@ impl Instance {
             return None;
         }
         let timestamp_ms = context.get_timestamp_ms()?.max(schedule.start_ms);
-        let digests = select_batches(context, store, self.slot);
+        let digests = select_batches(context, store, self.slot, takes_unverified);
         let manifest = Manifest::new(
             self.slot,
             context.own_index,

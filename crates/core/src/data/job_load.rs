@@ -6,6 +6,8 @@
 const DECAY_TIME_MS: u64 = 1_000;
 /// Below this load of the workers, jobs are too small and too few to show the rate.
 const MIN_LOAD_PERCENT: u64 = 30;
+/// From this load on, a lower cost per signature matters more than a shorter job.
+const SATURATED_PERCENT: u64 = 50;
 
 /// Sums over recent jobs, which decay with [`DECAY_TIME_MS`].
 #[derive(Clone, Copy, Default)]
@@ -28,6 +30,16 @@ impl JobLoad {
         self.decay_sums(now_ms);
         self.byte_count += byte_count as u64;
         self.duration_us += 1_000 * duration_ms;
+    }
+
+    pub fn is_saturated(mut self, now_ms: u64, worker_count: usize) -> bool {
+        self.decay_sums(now_ms);
+        self.duration_us / worker_count as u64 >= DECAY_TIME_MS * 1_000 * SATURATED_PERCENT / 100
+    }
+
+    /// Returns the bytes of a job that takes `duration_ms`, or `None` if no job has taken measurable time.
+    pub fn estimate_job_bytes(&self, duration_ms: u64) -> Option<usize> {
+        Some((self.byte_count * duration_ms * 1_000).checked_div(self.duration_us)? as usize)
     }
 
     /// Returns the bytes that `worker_count` busy workers verify in `period_ms`, or `None` while they are mostly idle.

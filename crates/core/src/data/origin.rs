@@ -11,6 +11,7 @@ use delmora_types::{Configuration, Slot, find_invalid};
 
 use super::credit::get_max_usage_bytes;
 use super::records::Records;
+use super::relay_delays::RelayDelays;
 use super::seal_clock::SealClock;
 use crate::context::Context;
 use crate::message::BatchOffer;
@@ -46,6 +47,7 @@ struct Sealed {
 
 pub(crate) struct Origin {
     pub records: Records,
+    pub relay_delays: RelayDelays,
     /// Every transfer of `backlog` is valid under this configuration, which is or was in force.
     committee: Arc<Committee>,
     /// Until this slot is finalized, that is not known of the transfers from the WAL.
@@ -66,6 +68,7 @@ impl Origin {
         let usage_bytes = get_max_usage_bytes(context.get_parameters().max_block_bytes);
         Self {
             records: Records::default(),
+            relay_delays: RelayDelays::default(),
             committee: committee.clone(),
             restored_through: None,
             backlog: Backlog::new(committee, usage_bytes),

@@ -7,17 +7,35 @@ use crate::context::Context;
 
 /// The usable validators of one region.
 pub(crate) struct RelayCandidates {
-    /// Suspects (L6) come last.
+    /// Suspects (L6) and slow ones come last.
     validators: Vec<ValidatorIndex>,
-    /// The number of those that are no suspects, or of all if there is none.
+    /// The number of the others, or of all if there is none.
     preferred_count: usize,
 }
 
 impl RelayCandidates {
     pub fn new(context: &Context, members: &[ValidatorIndex]) -> Self {
-        let usable = (members.iter()).filter(|member| context.peers.can_forward(**member));
-        let (suspects, others) = usable.partition(|member| context.suspects.contains(**member));
-        Self::from_parts(others, suspects)
+        Self::avoid_slow(context, members, |_| false)
+    }
+
+    /// Also avoids the validators that `is_slow` selects. If most are slow, none counts as that.
+    pub fn avoid_slow(
+        context: &Context,
+        members: &[ValidatorIndex],
+        is_slow: impl Fn(ValidatorIndex) -> bool,
+    ) -> Self {
+        let usable = (members.iter().copied()).filter(|member| context.peers.can_forward(*member));
+        let is_slow = |member| context.peers.is_slow_relay(member) || is_slow(member);
+        let slow_count = usable.clone().filter(|member| is_slow(*member)).count();
+        let has_few_slow = 2 * slow_count <= usable.clone().count();
+        let (avoided, others) = usable.partition(|member| {
+            context.suspects.contains(*member) || (has_few_slow && is_slow(*member))
+        });
+        Self::from_parts(others, avoided)
+    }
+
+    pub fn is_preferred(&self, validator: ValidatorIndex) -> bool {
+        self.validators[..self.preferred_count].contains(&validator)
     }
 
     fn from_parts(mut validators: Vec<ValidatorIndex>, suspects: Vec<ValidatorIndex>) -> Self {

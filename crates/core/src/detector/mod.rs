@@ -91,6 +91,7 @@ impl FailureDetector {
             Liveness::Unwatch => self.heartbeats.stop_watching(sender),
             Liveness::Alarm(peer) => self.handle_alarm(context, sender, peer),
             Liveness::Health(health) => context.peers.record_health(sender, health),
+            Liveness::Acknowledgement(_) => unreachable!("the origin handles acknowledgements"),
         }
     }
 

@@ -13,6 +13,8 @@ pub enum Liveness {
     Alarm(ValidatorIndex),
     /// Replaces the sender's last one, and expires after two status periods.
     Health(Health),
+    /// The sender has received the large batch with this tag, which the recipient asked it to relay (D2).
+    Acknowledgement(u32),
 }
 
 /// Asks the recipient to watch the sender.

@@ -36,7 +36,7 @@ pub struct Harness {
     now_ms: u64,
     unsynced_records: Vec<Record>,
     pending_sync: Option<SyncId>,
-    /// The agreement messages that the script has not taken, with their recipients.
+    /// The agreement messages and offers that the script has not taken, with their recipients.
     sent: Vec<(Vec<ValidatorIndex>, Message)>,
 }
 
@@ -218,6 +218,13 @@ impl Harness {
         }
     }
 
+    /// Ends the stalled jobs.
+    pub fn complete_jobs(&mut self) {
+        for job in self.stalled_jobs.replace(Vec::new()).into_iter().flatten() {
+            self.run_replica(Some(Input::JobDone(job.compute_result())));
+        }
+    }
+
     pub fn complete_sync(&mut self) {
         self.is_disk_stalled = false;
         self.run_replica(None);
@@ -247,7 +254,9 @@ impl Harness {
                     Action::Send {
                         recipients,
                         message,
-                    } if message.get_slot_and_view().is_some() => {
+                    } if message.get_slot_and_view().is_some()
+                        || matches!(message, Message::BatchOffer(_)) =>
+                    {
                         self.sent.push((recipients, message))
                     }
                     Action::RunJob(job) => match &mut self.stalled_jobs {

@@ -26,10 +26,14 @@ impl Behavior for OfferOmitter {
             (Self::Own, Message::BatchOffer(mut offer))
                 if offer.envelope.origin == actor.index && offer.route != Route::Reply =>
             {
-                let leader = actor
-                    .leaders
-                    .get_leaders(offer.envelope.target)
-                    .first()
+                let (leaders, target) = (actor.leaders, offer.envelope.target);
+                let is_waived = leaders
+                    .get_preference()
+                    .get_waived_slots()
+                    .contains(&target);
+                let leader = leaders
+                    .get_leaders(target)
+                    .get(usize::from(is_waived))
                     .copied();
                 offer.route = Route::Final;
                 actor.send(leader.into_iter().collect(), Message::BatchOffer(offer));

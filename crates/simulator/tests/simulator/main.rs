@@ -1,6 +1,7 @@
 //! Tests that run the core in the simulator. All times are virtual, so none depends on the machine.
 
 mod backlog;
+mod central_leaders;
 mod data_path;
 mod failure_detector;
 mod fault_cases;
@@ -12,6 +13,7 @@ mod pending;
 mod reconfiguration;
 mod refusals;
 mod regressions;
+mod relays;
 mod sampled_view_faults;
 mod sampled_views;
 mod seeds;

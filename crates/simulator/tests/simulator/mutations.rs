@@ -293,10 +293,17 @@ fn restart_coin_view_proposer(scenario: Scenario) -> Verdict {
     simulation.require_progress(all - faulty)
 }
 
-/// View 0 stays open while its leader restarts. A power loss can complete the write, so it is repeated.
+/// View 0 stays open while its leader restarts. A power loss can complete the write, so it is repeated,
+/// each time in a new network, where no leader is a suspect.
 fn cut_the_power_of_a_leader_before_its_proposal_is_on_disk(scenario: Scenario) -> Verdict {
-    let mut simulation = start_network(scenario, 2_000)?;
-    for _ in 0..8 {
+    for seed in scenario.seed..scenario.seed + 8 {
+        let mut simulation = start_network(
+            Scenario {
+                seed,
+                ..scenario.clone()
+            },
+            2_000,
+        )?;
         let (all, slot) = (simulation.get_all(), simulation.get_tip() + 8);
         let leader = simulation.get_leader(slot, 0);
         simulation.run_until("the previous slot is finalized", 4_000, |simulation| {
@@ -316,9 +323,9 @@ fn cut_the_power_of_a_leader_before_its_proposal_is_on_disk(scenario: Scenario) 
         simulation.end_fault(crash)?;
         simulation.run_for(2_000)?;
         simulation.end_all_faults()?;
-        simulation.run_for(4_000)?;
+        simulation.require_full_recovery()?;
     }
-    simulation.require_full_recovery()
+    Ok(())
 }
 
 /// View 0 stays open while its leader loses its disk and returns.

@@ -15,7 +15,6 @@ use tokio::sync::Mutex;
 use crate::clock::{get_unix_time_ms, sleep_until_unix_time};
 use crate::deployment::Deployment;
 use crate::history::{ChangeOutcome, Record, Recorder};
-use crate::regions::REGIONS;
 use crate::regions::get_local_region;
 use crate::scenario::{PlannedChange, PlannedOperation, Replacements, Scenario};
 
@@ -80,9 +79,6 @@ impl<'a> Operator<'a> {
                     (format!("addition of {count} members"), Replacements::new())
                 }
                 PlannedOperation::RevokeKey => ("revocation of a key".into(), Replacements::new()),
-                PlannedOperation::PreferCentralLeaders => {
-                    ("preference for central leaders".into(), Replacements::new())
-                }
                 PlannedOperation::ReplaceValidators(_) => (
                     format!("replacement of {} validators", self.replacements.len()),
                     self.replacements.clone(),
@@ -134,10 +130,6 @@ impl<'a> Operator<'a> {
                     public_key: generate_key(key.id),
                 }));
             }
-            PlannedOperation::PreferCentralLeaders => {
-                let regions = REGIONS[..2].iter().map(|name| name.to_string()).collect();
-                operations.push(Operation::SetLeaderRegions { regions });
-            }
             PlannedOperation::ReplaceValidators(_) => {
                 operations.extend(self.deployment.load_additions()?);
                 operations.extend(self.replacements.values().map(|index| {
@@ -180,11 +172,6 @@ impl<'a> Operator<'a> {
                 matches!(result, Err(Error::Rejected { .. })),
                 "a transfer with the revoked key ended as {result:?}"
             );
-        }
-        if planned == PlannedOperation::PreferCentralLeaders {
-            // No configuration proves it. The leaders of the current window were drawn before.
-            let status = self.client.fetch_change_status().await?;
-            return Ok(status.finalized_slot.0 + latest.get_parameters().window);
         }
         Ok(activations
             .last()

@@ -13,8 +13,6 @@ pub enum PlannedOperation {
     AddMembers(u32),
     /// Replaces the key of the last member of the genesis, which is outside the load.
     RevokeKey,
-    /// Prefers leaders in us-east and us-west.
-    PreferCentralLeaders,
     /// Replaces this many validators that no fault affects.
     ReplaceValidators(Count),
 }

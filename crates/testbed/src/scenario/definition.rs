@@ -52,7 +52,6 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "overload",
     "reconfiguration",
     "reconfiguration-baseline",
-    "central-leaders",
     "soak",
     "one-hour",
     "scale",

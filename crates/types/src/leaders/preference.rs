@@ -69,8 +69,8 @@ struct Suspension {
     start: Slot,
     /// The last slot that is drawn without a preference.
     end: Slot,
-    /// [`LeaderPreference::last_preferred`] at `start`.
-    last_waived: Slot,
+    /// [`LeaderPreference::preferred`] at `start`.
+    preferred: (Slot, Slot),
 }
 
 /// The inputs of the ranking of regions.
@@ -80,8 +80,8 @@ pub struct LeaderPreference {
     pub(super) listed_regions: Arc<Vec<String>>,
     /// Each validator's latest [`LeaderObservation::RoundTrip`], with the slot of its report.
     round_trips_ms: Arc<BTreeMap<ValidatorIndex, (Slot, Option<u16>)>>,
-    /// The last slot whose first leader was drawn by the ranking.
-    pub(super) last_preferred: Slot,
+    /// The first and the last of the latest consecutive slots that were drawn by the ranking.
+    preferred: (Slot, Slot),
     suspension: Suspension,
 }
 
@@ -93,12 +93,18 @@ impl LeaderPreference {
 
     /// Returns whether a report of an omission that is signed at `finalized` would start a suspension.
     pub fn is_suspendable(&self, finalized: Slot) -> bool {
-        self.suspension.end < finalized && finalized < self.last_preferred
+        self.suspension.end < finalized && finalized < self.preferred.1
     }
 
     /// Returns the slots whose first leaders were drawn before the latest suspension, and are skipped (L6).
     pub fn get_waived_slots(&self) -> RangeInclusive<Slot> {
-        self.suspension.start.next() + IN_FLIGHT_SLOTS..=self.suspension.last_waived
+        let (first, last) = self.suspension.preferred;
+        first.max(self.suspension.start.next() + IN_FLIGHT_SLOTS)..=last
+    }
+
+    pub(super) fn record_preferred_slot(&mut self, slot: Slot) {
+        let (first, last) = self.preferred;
+        self.preferred = (if last.next() == slot { first } else { slot }, slot);
     }
 
     /// Executes the reports in `block`, whose slot has `configuration`. One that fails is skipped.
@@ -144,7 +150,7 @@ impl LeaderPreference {
         self.suspension = Suspension {
             start: slot,
             end: slot + slot_count,
-            last_waived: self.last_preferred,
+            preferred: self.preferred,
         };
     }
 

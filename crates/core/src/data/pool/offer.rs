@@ -26,7 +26,7 @@ pub(in crate::data) struct Offer {
     pub next_forward_ms: u64,
 }
 
-/// An offer of a verified batch that no finalized block contains.
+/// An offer of a batch that no finalized block contains.
 pub(in crate::data) struct Proposable<'a> {
     pub envelope: &'a Envelope,
     pub batch: &'a Batch,

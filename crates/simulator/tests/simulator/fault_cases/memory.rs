@@ -8,7 +8,8 @@ use delmora_simulator::{
 use delmora_types::ValidatorIndex;
 
 use crate::support::{
-    SLOT_MS, Steps, create_overloaded_scenario, create_scenario, drop_selected, start_network,
+    SLOT_MS, Steps, configure_validators, create_overloaded_scenario, create_scenario,
+    drop_selected, start_network,
 };
 
 #[test]
@@ -80,7 +81,9 @@ fn state_levels_off_under_a_flood_and_honest_traffic_is_served() -> Verdict {
 }
 
 fn compare_flood_peaks(minute_count: usize) -> Verdict {
-    let mut scenario = create_scenario();
+    // The flooder would suspend the ranking (S9) in one interval, and lead with a full block after a long pause.
+    let mut scenario =
+        configure_validators(create_scenario(), |config| config.central_leaders = false);
     scenario.parameters.max_block_bytes = 10_000;
     scenario.misbehaviors = vec![(ValidatorIndex(1), Misbehavior::Flooder)];
     let mut simulation = start_network(scenario, 30_000)?;
