@@ -22,7 +22,7 @@ expect.set_options(timeout=120_000)
 
 
 @pytest.fixture
-def validators(tmp_path):
+def devnet(tmp_path):
     directory = tmp_path / "net"
     command = [
         os.environ["DELMORA_BINARY"],
@@ -31,6 +31,8 @@ def validators(tmp_path):
         directory,
         "--validators",
         "7",
+        "--observers",
+        "1",
         "--demo",
     ]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
@@ -38,9 +40,14 @@ def validators(tmp_path):
             while not (directory / "devnet.json").exists():
                 assert process.poll() is None
                 time.sleep(0.1)
-            yield json.loads((directory / "devnet.json").read_text())["validators"]
+            yield json.loads((directory / "devnet.json").read_text())
         finally:
             process.terminate()
+
+
+@pytest.fixture
+def validators(devnet):
+    return devnet["validators"]
 
 
 @pytest.fixture
@@ -232,3 +239,16 @@ def test_every_view_after_the_backups_is_a_coin_view(validators, page):
     for path, slot_count in {"fast": 1, "backup": 2, "coin": 3}.items():
         expect(page.locator(f"#{path}-count")).to_have_text(str(slot_count))
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_the_page_of_an_observer_shows_its_lag(devnet, page):
+    page.goto(devnet["observers"][0]["api_url"])
+    expect(page.locator("#health")).to_have_text("Ready")
+    expect(page.locator("#title")).to_contain_text("Delmora observer observer-0 · lag")
+    expect(page.locator("#transfer-rate")).to_have_text(re.compile("^[1-9]"))
+    expect(page.locator("#validators")).to_be_hidden()
+
+    send_signal(devnet["validators"][4:], signal.SIGSTOP)
+    expect(page.locator("#health")).to_contain_text("Not ready: lagging")
+    send_signal(devnet["validators"][4:], signal.SIGCONT)
+    expect(page.locator("#health")).to_have_text("Ready")

@@ -97,6 +97,7 @@ impl ChainReader for HaltedBackend {
 impl HealthReporter for HaltedBackend {
     fn get_status(&self) -> Status {
         Status {
+            observer: None,
             health: None,
             state: ValidatorState::Ready,
             validator: ValidatorIndex(0),

@@ -108,6 +108,7 @@ impl Client {
         py: Python<'_>,
         genesis: &Verifier,
         endpoints: Vec<(Option<u16>, String)>,
+        observers: Vec<String>,
         tls: Option<(PathBuf, PathBuf, PathBuf)>,
         timeout_s: f64,
     ) -> PyResult<Self> {
@@ -131,6 +132,7 @@ impl Client {
                 certificate_file,
                 key_file,
             }),
+            observers,
             submit_timeout: timeout,
             read_timeout: timeout,
             // `Session::pending_bytes` delays transfers that this limit would refuse.

@@ -22,7 +22,7 @@ pub struct Backend {
     pub reader: Arc<dyn ChainReader>,
     /// Serves the status, the health checks and the metrics.
     pub health: Arc<dyn HealthReporter>,
-    /// Without it, submissions are answered 503.
+    /// `None` for an observer, which answers submissions with 503, and `unknown` only while it is current.
     pub submitter: Option<Arc<dyn Submitter>>,
     /// Without it, a request that needs an attestation is answered 503.
     pub attester: Option<Arc<dyn Attester>>,
@@ -130,6 +130,26 @@ pub trait ChainReader: Send + Sync + 'static {
     /// before the block of its `header` is published.
     fn list_configuration_proofs(&self, _after: u64, _max_count: usize) -> Vec<ConfigurationProof> {
         Vec::new()
+    }
+
+    /// Returns the encoded reply to an observer's encoded sync request (R10-R12), and fails if that
+    /// is malformed. With `is_local_only`, it returns `None` instead of reading the cold store.
+    fn read_sync_reply(
+        &self,
+        _request: &[u8],
+        _is_local_only: bool,
+    ) -> Result<Option<Vec<u8>>, BackendError> {
+        Err("this reader serves no sync".into())
+    }
+
+    /// Returns whether [`Self::read_assertion_verdict`] can read the cold store.
+    fn needs_history(&self, _assertion: &Assertion) -> bool {
+        true
+    }
+
+    /// Returns whether the finalized chain shows that `assertion` holds (R9).
+    fn read_assertion_verdict(&self, _assertion: &Assertion) -> Result<bool, BackendError> {
+        Ok(false)
     }
 
     /// Returns the checkpoint with the highest slot (R7).

@@ -41,12 +41,12 @@ impl ProofCache {
         self.get_entry(slot)
     }
 
-    /// A certificate with more signatures replaces the slot's entry, so later proofs have those.
+    /// A certificate replaces an entry that has fewer signatures, so later proofs have its own.
     pub fn insert_certificate(&self, certificate: ExecutionCertificate) {
         let (slot, mut entry) = (certificate.slot, self.get_entry(certificate.slot));
-        if (entry.certificate.get())
-            .is_some_and(|known| known.signatures.len() < certificate.signatures.len())
-        {
+        let known = (entry.certificate.get().map(|known| &known.signatures))
+            .or_else(|| entry.proof.get()?.value.get_minority_signatures());
+        if known.is_some_and(|known| known.len() < certificate.signatures.len()) {
             entry = self.reset_entry(slot);
         }
         // An error means that the slot already has one.

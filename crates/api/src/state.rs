@@ -54,6 +54,11 @@ const MIN_ADMITTING_VERSION: u32 = 3;
 impl State {
     /// Fails if this server only serves reads.
     pub fn get_admitter(&self) -> Result<&Arc<Admitter>, ApiError> {
+        let admitter = self.admitter.as_ref().ok_or_else(|| {
+            ApiError::service_unavailable(
+                "this server is a read-only observer; submit transfers and records to a validator",
+            )
+        })?;
         let tip = self.reader.get_chain_state();
         let version = tip.get_configuration().get_protocol_version();
         if version < MIN_ADMITTING_VERSION {
@@ -62,9 +67,11 @@ impl State {
                  release 0.4.0 performs the switch to version {MIN_ADMITTING_VERSION}"
             )));
         }
-        (self.admitter.as_ref()).ok_or_else(|| {
-            ApiError::service_unavailable("this server is read-only; use a validator")
-        })
+        Ok(admitter)
+    }
+
+    pub fn is_observer(&self) -> bool {
+        self.admitter.is_none()
     }
 
     pub fn compute_scaled_limits(&self) -> Limits {
@@ -86,9 +93,10 @@ impl State {
             ));
         }
         if !self.is_ready.load(Ordering::Acquire) {
-            return Err(ApiError::service_unavailable(
-                "this validator is catching up",
-            ));
+            return Err(ApiError::service_unavailable(match self.is_observer() {
+                true => "this observer is catching up",
+                false => "this validator is catching up",
+            }));
         }
         if self.shutdown.is_cancelled() {
             return Err(ApiError::shutting_down());

@@ -157,8 +157,11 @@ function renderValidators(configuration, status) {
 
 function renderIdentity(configuration, status) {
   const own = configuration.validators.find(({ index }) => index === status.validator);
-  document.title = `Delmora validator ${status.validator}`;
-  setText("title", `${document.title} · ${own?.region ?? "not in the validator set"}`);
+  const { observer } = status;
+  document.title = observer ? `Delmora observer ${observer.name}` : `Delmora validator ${status.validator}`;
+  const detail = observer ? `lag ${formatLatency(observer.lag_ms)}` : own?.region ?? "not in the validator set";
+  setText("title", `${document.title} · ${detail}`);
+  getElement("validators").style.display = getElement("responding").style.display = observer ? "none" : "";
   setText("network", `Network ${configuration.network_id}`);
   setText("finalized-slot", formatNumber(status.finalized_slot));
 }
@@ -194,7 +197,8 @@ async function refreshPage() {
     document.body.className = "behind";
     return;
   }
-  const hasQuorum = renderValidators(configuration, status);
+  // An observer has no links to the validators.
+  const hasQuorum = status.observer !== undefined || renderValidators(configuration, status);
   renderFigures(summaries, status.health, isBehind || (summaries.at(-1)?.slot ?? 0) < status.finalized_slot);
   renderSlots();
   if (unreadyReason !== null) renderHealth("unhealthy", `Not ready: ${unreadyReason}`, warnings);

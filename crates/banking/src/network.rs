@@ -37,7 +37,10 @@ pub struct Network {
 struct ConfigFile {
     genesis_file: PathBuf,
     key_file: Option<PathBuf>,
+    #[serde(default)]
     endpoints: Vec<Endpoint>,
+    #[serde(default)]
+    observers: Vec<String>,
     tls: Option<TlsConfig>,
     state_directory: Option<PathBuf>,
     trusted_configuration: Option<TrustedConfiguration>,
@@ -49,12 +52,16 @@ impl Network {
         let Devnet {
             genesis,
             endpoints,
+            observers,
             members,
         } = Devnet::load(directory)?;
         let state_directory = directory.join(LOCAL_STATE_DIRECTORY);
         Ok(Self {
             verifier: ProofVerifier::open(genesis, &state_directory)?.into(),
-            client_config: ClientConfig::new(endpoints),
+            client_config: ClientConfig {
+                observers,
+                ..ClientConfig::new(endpoints)
+            },
             member_keys: members,
             state_directory,
         })
@@ -105,6 +112,7 @@ impl Network {
             verifier: verifier.into(),
             client_config: ClientConfig {
                 tls,
+                observers: file.observers,
                 ..ClientConfig::new(file.endpoints)
             },
             member_keys: member_key.into_iter().collect(),

@@ -41,6 +41,7 @@ async fn main() -> Result<(), BoxError> {
             genesis,
             endpoints,
             members,
+            ..
         },
         count,
     ) = (Devnet::load(directory)?, count.parse::<u64>()?);

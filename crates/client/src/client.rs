@@ -45,6 +45,8 @@ pub struct Statistics {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) pool: Arc<Pool>,
+    /// For large reads. It is `pool` unless both validators and observers are listed.
+    pub(crate) history_pool: Arc<Pool>,
     pub(crate) submissions: Arc<Submissions>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
@@ -56,11 +58,16 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn new(config: ClientConfig, verifier: Arc<ProofVerifier>) -> Result<Self, Error> {
-        let pool = Arc::new(Pool::new(&config, verifier)?);
+        let pool = Arc::new(Pool::new(&config, verifier.clone())?);
+        let history_pool = match config.observers.is_empty() || config.endpoints.is_empty() {
+            true => pool.clone(),
+            false => Arc::new(Pool::with_observers(&config, verifier)?),
+        };
         let identity = Arc::new(Identity::new(pool.clone(), &config));
         let max_pending_bytes = config.max_pending_bytes.min(Semaphore::MAX_PERMITS);
         Ok(Self {
             pool,
+            history_pool,
             submissions: Submissions::start_task(identity, config.submit_timeout),
             pending_bytes: Arc::new(Semaphore::new(max_pending_bytes)),
             max_pending_bytes,
@@ -397,7 +404,7 @@ impl Client {
 
     /// Follows the blocks from `first_slot` through `last_slot`, or without end.
     pub fn follow_blocks(&self, first_slot: Slot, last_slot: Option<Slot>) -> BlockFollower {
-        BlockFollower::new(self.pool.clone(), first_slot, last_slot)
+        BlockFollower::new(self.history_pool.clone(), first_slot, last_slot)
     }
 
     /// Follows the transfers that `member` sent or received from `first_slot` through `last_slot`, or without end.
@@ -412,7 +419,7 @@ impl Client {
             from: first_slot.max(Slot(1)),
             to: last_slot,
         };
-        StatementFollower::new(self.pool.clone(), range)
+        StatementFollower::new(self.history_pool.clone(), range)
     }
 
     /// Returns what one validator states about itself, unverified and without failover.

@@ -25,11 +25,23 @@ impl Endpoint {
     }
 }
 
+/// Returns the endpoints of observers. Their indexes are below those of [`Endpoint::make_placeholder_index`].
+pub(crate) fn list_observer_endpoints(urls: &[String]) -> Vec<Endpoint> {
+    let build_endpoint = |(position, url): (usize, &String)| Endpoint {
+        validator: ValidatorIndex(
+            Endpoint::make_placeholder_index(position).0 - Configuration::MAX_VALIDATORS as u16,
+        ),
+        url: url.clone(),
+    };
+    urls.iter().enumerate().map(build_endpoint).collect()
+}
+
 /// Returns how a message names `validator`.
 pub(crate) fn describe_validator(validator: ValidatorIndex) -> String {
-    match usize::from(u16::MAX - validator.0) < Configuration::MAX_VALIDATORS {
-        true => "the validator".into(),
-        false => format!("validator {validator}"),
+    match usize::from(u16::MAX - validator.0) / Configuration::MAX_VALIDATORS {
+        0 => "the validator".into(),
+        1 => "the observer".into(),
+        _ => format!("validator {validator}"),
     }
 }
 
@@ -50,6 +62,10 @@ pub struct TlsConfig {
 pub struct ClientConfig {
     /// The validators to use, nearest first. One honest, connected validator among them suffices.
     pub endpoints: Vec<Endpoint>,
+    /// The base URLs of observers, nearest first. Blocks, statements, accounts and positions are read
+    /// from them, and from `endpoints` if they fail or lag. Without `endpoints` they serve every read,
+    /// and nothing can be submitted.
+    pub observers: Vec<String>,
     /// The local address of outgoing connections.
     pub source_ip: Option<IpAddr>,
     /// Required by `https` endpoints.
@@ -70,6 +86,7 @@ impl ClientConfig {
     pub fn new(endpoints: Vec<Endpoint>) -> Self {
         Self {
             endpoints,
+            observers: Vec::new(),
             source_ip: None,
             tls: None,
             submit_timeout: Duration::from_secs(60),

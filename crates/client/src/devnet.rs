@@ -17,6 +17,8 @@ pub struct Devnet {
     pub genesis: Genesis,
     /// Every validator, in index order.
     pub endpoints: Vec<Endpoint>,
+    /// The base URL of every observer.
+    pub observers: Vec<String>,
     /// The key of every member.
     pub members: Vec<MemberKey>,
 }
@@ -24,12 +26,19 @@ pub struct Devnet {
 #[derive(Deserialize)]
 struct DevnetFile {
     validators: Vec<DevnetValidator>,
+    #[serde(default)]
+    observers: Vec<DevnetObserver>,
     members: Vec<MemberKey>,
 }
 
 #[derive(Deserialize)]
 struct DevnetValidator {
     index: ValidatorIndex,
+    api_url: String,
+}
+
+#[derive(Deserialize)]
+struct DevnetObserver {
     api_url: String,
 }
 
@@ -52,6 +61,7 @@ impl Devnet {
         Ok(Self {
             genesis,
             endpoints: endpoints.collect(),
+            observers: Vec::from_iter(file.observers.into_iter().map(|observer| observer.api_url)),
             members: file.members,
         })
     }

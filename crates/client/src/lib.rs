@@ -60,6 +60,7 @@ mod results;
 mod settlement;
 mod signing;
 mod slots;
+mod sources;
 mod statement;
 mod submit_request;
 mod submitter;
@@ -84,4 +85,5 @@ pub use settlement::AppliedAction;
 pub use signing::{
     check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer, sign_transfers,
 };
+pub use sources::{SourceIndex, Sources};
 pub use statement::StatementFollower;

@@ -9,14 +9,14 @@ use delmora_types::{Header, Slot};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::config::describe_validator;
+use crate::config::{describe_validator, list_observer_endpoints};
 use crate::connection::Connection;
 use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
 use crate::failover::timing::get_read_timeout;
 use crate::failover::{EndpointIndex, Failure, HOME};
 use crate::tls::TlsClient;
-use crate::{ClientConfig, Error, ProofVerifier};
+use crate::{ClientConfig, Endpoint, Error, ProofVerifier};
 
 /// A slot that is proved to be decided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,15 +54,39 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
+    /// Returns the pool of the validators, or without any, of the observers.
     pub fn new(config: &ClientConfig, verifier: Arc<ProofVerifier>) -> Result<Self, Error> {
-        if config.endpoints.is_empty() {
+        match config.endpoints.is_empty() {
+            true => Self::with_observers(config, verifier),
+            false => Self::from_endpoints(&config.endpoints, config, verifier),
+        }
+    }
+
+    /// Returns the pool of the observers, followed by the validators.
+    pub fn with_observers(
+        config: &ClientConfig,
+        verifier: Arc<ProofVerifier>,
+    ) -> Result<Self, Error> {
+        let endpoints = [
+            list_observer_endpoints(&config.observers),
+            config.endpoints.clone(),
+        ];
+        Self::from_endpoints(&endpoints.concat(), config, verifier)
+    }
+
+    fn from_endpoints(
+        endpoints: &[Endpoint],
+        config: &ClientConfig,
+        verifier: Arc<ProofVerifier>,
+    ) -> Result<Self, Error> {
+        if endpoints.is_empty() {
             return Err(Error::Config(
-                "endpoints is empty; at least one validator is required".into(),
+                "endpoints is empty; at least one validator or observer is required".into(),
             ));
         }
 
         let mut validators = HashSet::new();
-        for validator in config.endpoints.iter().map(|endpoint| endpoint.validator) {
+        for validator in endpoints.iter().map(|endpoint| endpoint.validator) {
             if !validators.insert(validator) {
                 return Err(Error::Config(format!(
                     "validator {validator} is listed twice in endpoints"
@@ -70,8 +94,7 @@ impl Pool {
             }
         }
         let tls = config.tls.as_ref().map(TlsClient::load_files).transpose()?;
-        let connections = config
-            .endpoints
+        let connections = endpoints
             .iter()
             .map(|endpoint| Connection::new(endpoint, config.source_ip, tls.as_ref()));
         // A validator that is not known yet, or retired, is taken to share its region with no other.
@@ -82,7 +105,7 @@ impl Pool {
                 |info| info.region.clone(),
             )
         };
-        let regions = (config.endpoints.iter()).map(|endpoint| find_region(endpoint.validator));
+        let regions = (endpoints.iter()).map(|endpoint| find_region(endpoint.validator));
         Ok(Self {
             ranking: Mutex::new(Ranking::new(regions.collect())),
             doubling_count: AtomicU32::new(0),
@@ -92,7 +115,7 @@ impl Pool {
             read_timeout: config.read_timeout,
             active_endpoint: AtomicUsize::new(HOME),
             highest_tip: Mutex::default(),
-            failures: Mutex::new(vec![None; config.endpoints.len()]),
+            failures: Mutex::new(vec![None; endpoints.len()]),
         })
     }
 

@@ -61,7 +61,7 @@ impl Client {
         member: MemberId,
         cycle: Option<u64>,
     ) -> Result<AccountProof, Error> {
-        let (pool, min_slot) = (&self.pool, self.wait_for_current_slot().await?);
+        let (pool, min_slot) = (&self.history_pool, self.wait_for_current_slot().await?);
         let path = &format!(
             "/v1/members/{member}/account?{}",
             build_query(min_slot, cycle)
@@ -106,7 +106,7 @@ impl Client {
     /// # Errors
     /// [`Error::NoAccount`] if the network has no settlement agent.
     pub async fn fetch_settlement_state(&self, cycle: Option<u64>) -> Result<ProvedState, Error> {
-        let (pool, min_slot) = (&self.pool, self.wait_for_current_slot().await?);
+        let (pool, min_slot) = (&self.history_pool, self.wait_for_current_slot().await?);
         let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
         let request_state = async |endpoint: EndpointIndex| {
             let body = pool.connections[endpoint].get_binary(path).await?;

@@ -74,6 +74,7 @@ pub(crate) struct AttemptQueue {
     /// The callers bound it in bytes.
     sender: mpsc::UnboundedSender<Entry>,
     shared: Arc<SharedState>,
+    has_validators: bool,
 }
 
 impl AttemptQueue {
@@ -81,10 +82,18 @@ impl AttemptQueue {
         let (sender, receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(SharedState::default());
         tokio::spawn(Submitter::new(pool, shared.clone(), config).run_until_closed(receiver));
-        Self { sender, shared }
+        Self {
+            sender,
+            shared,
+            has_validators: !config.endpoints.is_empty(),
+        }
     }
 
     pub fn submit_attempt(&self, attempt: Attempt, callback: Callback) {
+        if !self.has_validators {
+            let reason = "observers accept no transfer; list a validator in endpoints";
+            return callback(attempt, Err(Error::Unsupported(reason.into())));
+        }
         let byte_size = attempt.transfer.as_ref().get_charged_size();
         let entry = Entry {
             attempt,

@@ -11,6 +11,7 @@ mod genesis;
 mod init;
 mod keygen;
 mod logging;
+mod observer;
 mod operator_request;
 mod stored_archive;
 #[cfg(feature = "testbed")]
@@ -42,6 +43,8 @@ enum Command {
     Init(init::Arguments),
     /// Runs one validator until SIGINT or SIGTERM.
     Validator(validator::Arguments),
+    /// Runs an observer, which follows the chain without a key and serves the read API, until SIGINT or SIGTERM.
+    Observer(observer::Arguments),
     /// Confirms to a running validator that its disk is current and its clock is right.
     ///
     /// Use it only when /readyz prints this command, and make the comparisons that it names first:
@@ -86,8 +89,11 @@ enum Command {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let is_validator = matches!(arguments.command, Command::Validator(_));
-    let result = logging::start_logging(arguments.log, is_validator);
+    let is_server = matches!(
+        arguments.command,
+        Command::Validator(_) | Command::Observer(_)
+    );
+    let result = logging::start_logging(arguments.log, is_server);
     // The exit status of `transfer` describes its rows, so that no job pays them in another way.
     let requires_output = !matches!(arguments.command, Command::Transfer(_));
     // Their exit status 1 reports an invalid file, a difference or a refused record.
@@ -125,6 +131,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Validator(arguments) => validator::run_command(arguments),
+        Command::Observer(arguments) => observer::run_command(arguments),
         Command::OverrideSigningFloor(arguments) => operator_request::run_override(arguments),
         Command::Resume(arguments) => operator_request::run_resume(arguments),
         Command::Status(arguments) => diagnostics::run_status(arguments),

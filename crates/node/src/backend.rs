@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter};
+use delmora_api::{
+    Attester, Backend, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter,
+};
 use delmora_core::Input;
+use delmora_core::message::SyncRequest;
 use delmora_mempool::Run;
 use delmora_persistence::find_check_scope;
 use delmora_storage::{IoPriority, LedgerReader, Locator};
@@ -25,7 +28,9 @@ use tokio::sync::oneshot;
 
 use crate::diagnostics::TraceFile;
 use crate::health;
+use crate::history::{encode_sync_reply, needs_cold_store};
 use crate::inbox::{Command, Inbox};
+use crate::node_state::NodeState;
 use crate::state::SharedState;
 
 pub(crate) struct RuntimeBackend {
@@ -62,7 +67,31 @@ impl ReceiptSource for ArchivedReceipts {
     }
 }
 
-impl ChainReader for RuntimeBackend {
+/// The chain of a validator or an observer.
+pub(crate) struct LedgerBackend {
+    pub state: Arc<NodeState>,
+    /// See [`ChainReader::has_quorum`].
+    pub has_quorum: Box<dyn Fn(&Checkpoint) -> bool + Send + Sync>,
+}
+
+impl RuntimeBackend {
+    pub fn build_backend(self: &Arc<Self>) -> Backend {
+        let state = Arc::clone(&self.state);
+        Backend {
+            reader: Arc::new(LedgerBackend {
+                state: Arc::clone(&state.node),
+                has_quorum: Box::new(move |checkpoint| {
+                    state.membership.lock().has_quorum(checkpoint)
+                }),
+            }),
+            health: self.clone(),
+            submitter: Some(self.clone()),
+            attester: Some(self.clone()),
+        }
+    }
+}
+
+impl ChainReader for LedgerBackend {
     fn list_configuration_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
         self.state
             .reader
@@ -165,7 +194,33 @@ impl ChainReader for RuntimeBackend {
     }
 
     fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
-        self.state.membership.lock().has_quorum(checkpoint)
+        (self.has_quorum)(checkpoint)
+    }
+
+    fn read_sync_reply(
+        &self,
+        request: &[u8],
+        is_local_only: bool,
+    ) -> Result<Option<Vec<u8>>, BackendError> {
+        let (reader, request) = (
+            &self.state.reader,
+            borsh::from_slice::<SyncRequest>(request)?,
+        );
+        let (count, limit) = (request.slot_count, SyncRequest::MAX_SLOT_COUNT);
+        if !(1..=limit).contains(&count) {
+            return Err(format!("slot_count is {count}, expected 1 to {limit}").into());
+        }
+        let is_readable = !is_local_only || !needs_cold_store(reader, &request);
+        let encode_reply = || encode_sync_reply(reader, &request, is_local_only).bytes;
+        Ok(is_readable.then(|| read_for_client(encode_reply)))
+    }
+
+    fn needs_history(&self, assertion: &Assertion) -> bool {
+        self.state.reader.needs_history(assertion)
+    }
+
+    fn read_assertion_verdict(&self, assertion: &Assertion) -> Result<bool, BackendError> {
+        Ok(self.state.reader.check_assertion(assertion)?)
     }
 }
 
@@ -190,6 +245,7 @@ impl HealthReporter for RuntimeBackend {
                 supported_protocol_version: report.supported_versions.get(&peer.validator).copied(),
             });
         Status {
+            observer: None,
             health: None,
             state: if report.is_ready {
                 ValidatorState::Ready

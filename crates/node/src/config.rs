@@ -8,6 +8,7 @@ use delmora_core::get_default_serving_rate;
 use delmora_storage::{ColdStoreConfig, IndexConfig};
 use delmora_types::governance::{Participant, TrustedConfiguration};
 use delmora_types::{Parameters, ValidatorIndex};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -76,54 +77,69 @@ impl HistoryConfig {
 impl Config {
     /// Reads a TOML file. Relative paths in it are resolved against its directory.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let build_error = |reason: String| Error::Config {
-            path: path.to_owned(),
-            reason,
-        };
-        let text = fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
-        // The error's `Display` quotes the line, which is a secret if `path` is a key file.
-        let mut config: Self = toml::from_str(&text).map_err(|error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line_number = 1 + text
-                .bytes()
-                .take(offset)
-                .filter(|byte| *byte == b'\n')
-                .count();
-            build_error(format!("line {line_number}: {}", error.message()))
-        })?;
-        let mut option_names = config
-            .cold_store
-            .iter()
-            .flat_map(|store| store.options.keys());
-        let is_secret = |name: &String| {
-            ["secret", "token"]
-                .iter()
-                .any(|part| name.to_lowercase().contains(part))
-        };
-        if option_names.any(is_secret) {
-            delmora_types::file::check_secret_mode(path).map_err(Error::ConfigMode)?;
-        }
+        let mut config: Self = read_config_file(path)?;
+        check_secret_options(path, config.cold_store.as_ref())?;
         config.config_file = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }
 
     fn resolve_paths(&mut self, directory: &Path) {
-        let mut paths = vec![
+        let paths = [
             &mut self.genesis_file,
             &mut self.key_file,
             &mut self.data_dir,
         ];
-        if let Some(tls) = &mut self.api.tls {
-            paths.extend([
-                &mut tls.certificate_file,
-                &mut tls.key_file,
-                &mut tls.client_ca_file,
-            ]);
-            paths.extend(&mut tls.client_crl_file);
-        }
-        for path in paths {
+        for path in paths.into_iter().chain(list_api_paths(&mut self.api)) {
             *path = directory.join(&*path);
         }
     }
+}
+
+pub(crate) fn read_config_file<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let build_error = |reason: String| Error::Config {
+        path: path.to_owned(),
+        reason,
+    };
+    let text = fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
+    // The error's `Display` quotes the line, which is a secret if `path` is a key file.
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text
+            .bytes()
+            .take(offset)
+            .filter(|byte| *byte == b'\n')
+            .count();
+        build_error(format!("line {line_number}: {}", error.message()))
+    })
+}
+
+/// Fails if the options of `cold_store` hold a secret, and every user can read their file at `path`.
+pub(crate) fn check_secret_options(
+    path: &Path,
+    cold_store: Option<&ColdStoreConfig>,
+) -> Result<(), Error> {
+    let mut option_names = cold_store.iter().flat_map(|store| store.options.keys());
+    let is_secret = |name: &String| {
+        ["secret", "token"]
+            .iter()
+            .any(|part| name.to_lowercase().contains(part))
+    };
+    if option_names.any(is_secret) {
+        delmora_types::file::check_secret_mode(path).map_err(Error::ConfigMode)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn list_api_paths(api: &mut delmora_api::Config) -> Vec<&mut PathBuf> {
+    let Some(tls) = &mut api.tls else {
+        return Vec::new();
+    };
+    let mut paths = vec![
+        &mut tls.certificate_file,
+        &mut tls.key_file,
+        &mut tls.client_ca_file,
+    ];
+    paths.extend(&mut tls.client_crl_file);
+    paths
 }

@@ -1,9 +1,9 @@
-//! Reasons why a validator does not start.
+//! Reasons why a validator or an observer does not start.
 
 use std::io;
 use std::path::PathBuf;
 
-/// Why a validator did not start. Each message includes its cause.
+/// Why a validator or an observer did not start. Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The configuration file is unreadable or invalid.
@@ -43,6 +43,12 @@ pub enum Error {
     /// The chain has a configuration under which the validator cannot continue.
     #[error(transparent)]
     Stopped(#[from] delmora_core::StopReason),
+    /// An observer's `sources`, `source_tls` or `trusted_configuration` is invalid.
+    #[error("{setting}: {reason}")]
+    Setting {
+        setting: &'static str,
+        reason: String,
+    },
     /// The API listener cannot start.
     #[error(transparent)]
     Api(#[from] delmora_api::BindError),

@@ -9,7 +9,11 @@ use delmora_core::Retirement;
 
 pub(crate) use self::progress::{NonVoters, get_network_slot};
 use self::progress::{describe_progress, describe_unknown_set, get_stall};
-pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
+pub(crate) use self::warnings::{
+    describe_cold_store_failure, describe_unsupported_version, get_health, has_duplicate_key,
+    list_storage_warnings,
+};
+use crate::node_state::NodeState;
 use crate::signing_status::describe_signing_state;
 use crate::state::SharedState;
 
@@ -22,8 +26,6 @@ const STUCK_THREAD_THRESHOLD: Duration = Duration::from_secs(30);
 /// Returns every reason why the validator is not healthy, or `None`.
 pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
     let stall = get_stall(state);
-    let index = state.reader.get_index_statistics();
-    let missing_count = index.missing_slot_count;
     let missing_block_count = state.reader.get_status().missing_slot_count;
     let report = &state.core.lock().report;
     let reasons = [
@@ -31,7 +33,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         state
             .get_disk_failure()
             .map(|failure| format!("disk failing: {failure}")),
-        (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
+        describe_index_gap(state),
         // Replacing another disk now could destroy the last copies of these blocks.
         (missing_block_count > 0
             && report.is_restoration_urgent(state.get_committee().get_quorum()))
@@ -50,21 +52,34 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         describe_progress(&state.get_committee(), report, stall),
         describe_unknown_set(&state.get_committee(), report, stall),
     ];
-    let reasons: Vec<_> = reasons.into_iter().flatten().collect();
-    (!reasons.is_empty()).then(|| reasons.join("; "))
+    join_reasons(reasons.into_iter().flatten())
+}
+
+pub(crate) fn join_reasons(reasons: impl Iterator<Item = String>) -> Option<String> {
+    reasons.reduce(|first, second| format!("{first}; {second}"))
+}
+
+pub(crate) fn describe_index_gap(state: &NodeState) -> Option<String> {
+    let missing_count = state.reader.get_index_statistics().missing_slot_count;
+    (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing"))
 }
 
 /// Returns which threads are stuck, or `None`.
 pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
-    let mut stuck_threads = state.watchdog.list_stuck_threads(STUCK_THREAD_THRESHOLD);
     // The consensus thread waits while the WAL retries on a full disk, and a restart would not help.
-    if state.wal_health.get_failure().is_some() {
-        stuck_threads.retain(|(thread_name, _)| *thread_name != "consensus");
-    }
-    let reasons: Vec<_> = (stuck_threads.iter())
-        .map(|(name, duration)| format!("thread {name} is stuck for {} s", duration.as_secs()))
-        .collect();
-    (!reasons.is_empty()).then(|| reasons.join("; "))
+    describe_stuck_threads(state, state.wal_health.get_failure().map(|_| "consensus"))
+}
+
+/// Names the stuck threads other than `excluded_name`.
+pub(crate) fn describe_stuck_threads(
+    state: &NodeState,
+    excluded_name: Option<&str>,
+) -> Option<String> {
+    let stuck_threads = state.watchdog.list_stuck_threads(STUCK_THREAD_THRESHOLD);
+    let reasons = (stuck_threads.into_iter())
+        .filter(|(name, _)| Some(*name) != excluded_name)
+        .map(|(name, duration)| format!("thread {name} is stuck for {} s", duration.as_secs()));
+    join_reasons(reasons)
 }
 
 /// Returns whether a write fails, or votes wait for a hung WAL.
@@ -75,18 +90,20 @@ pub(crate) fn is_disk_failing(state: &SharedState) -> bool {
 
 /// Names the store whose operation neither succeeds nor fails.
 pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
-    let waits = [
-        ("WAL", state.wal_health.get_operation_duration()),
-        ("archive", state.archive_health.get_operation_duration()),
-        (
-            "data directory",
-            state.reader.get_status().oldest_disk_operation_age,
-        ),
-    ];
-    let (store_name, duration) = waits
-        .into_iter()
-        .find(|(_, duration)| *duration > HUNG_DISK_THRESHOLD)?;
-    state.get_disk_failure().is_none().then(|| {
+    describe_hung_store("WAL", state.wal_health.get_operation_duration())
+        .or_else(|| describe_hung_ledger(state))
+        .filter(|_| state.get_disk_failure().is_none())
+}
+
+/// Like [`describe_hung_disk`], without the WAL.
+pub(crate) fn describe_hung_ledger(state: &NodeState) -> Option<String> {
+    let operation_age = state.reader.get_status().oldest_disk_operation_age;
+    describe_hung_store("archive", state.archive_health.get_operation_duration())
+        .or_else(|| describe_hung_store("data directory", operation_age))
+}
+
+fn describe_hung_store(store_name: &str, duration: Duration) -> Option<String> {
+    (duration > HUNG_DISK_THRESHOLD).then(|| {
         let seconds = duration.as_secs();
         format!("disk hung: {store_name}: a read, write or fsync has not returned for {seconds} s")
     })

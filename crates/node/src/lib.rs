@@ -9,6 +9,7 @@
 //! ```
 //!
 //! Under a light load the network thread also does the work of ingress and consensus.
+//! An [`Observer`] runs the ledger, the repair and the API alone.
 //!
 //! `docs/operations.md` describes the configuration, and `docs/monitoring.md` the metrics.
 
@@ -31,6 +32,7 @@ mod log_queue;
 mod memory;
 mod metrics;
 mod node_state;
+mod observer;
 mod operator_request;
 mod outgoing;
 mod prefetcher;
@@ -53,8 +55,9 @@ pub use config::{Config, HistoryConfig};
 pub use delmora_core::Resume;
 pub use error::Error;
 pub use log_queue::QueuedStderr;
+pub use observer::{Observer, ObserverConfig};
 pub use operator_request::{OperatorRequest, RequestError, send_operator_request};
 pub use outgoing::convert_lane;
-pub use process::{ignore_auxiliary_signals, run_validator};
+pub use process::{ignore_auxiliary_signals, run_observer, run_validator};
 pub use runtime_record::list_runtime_record_paths;
 pub use validator::{Validator, initialize_data_directory};

@@ -139,7 +139,7 @@ impl Validator {
         let api = Api::new(
             genesis.clone(),
             Arc::clone(&setup.verifier),
-            backend.clone(),
+            backend.build_backend(),
             limits,
         );
         api.register_metrics(&mut backend.registry.write());

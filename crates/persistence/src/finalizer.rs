@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use delmora_core::{Input, VerifiedState};
 use delmora_execution::execute_block;
-use delmora_storage::{Ledger, Result};
+use delmora_storage::{Ledger, Result, StorageError};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Slot,
@@ -22,6 +22,9 @@ pub enum LedgerTask {
     },
     /// An undecided block of the next slot.
     Speculate(Block),
+    /// The next block, with the link that validators prove for it. It fails unless the execution
+    /// yields that link, and a following `Finalize` reuses the execution.
+    CheckLink(Block, ChainLink),
     /// The state of a later slot (R11).
     InstallState(Box<VerifiedState>),
     /// The proof of the configuration with this number (G6).
@@ -31,6 +34,11 @@ pub enum LedgerTask {
 /// Execution on a [`Ledger`], as a [`Finalizer`] uses it. Simulations of a full load substitute a model.
 pub trait BlockStore {
     fn speculate_block(&mut self, block: &Block) -> Option<ChainLink>;
+    /// Like [`Self::speculate_block`], and returns the cause of a failure.
+    fn compute_link(&mut self, block: &Block) -> Result<ChainLink> {
+        let slot = block.get_header().slot;
+        (self.speculate_block(block)).ok_or(StorageError::WrongBlock { slot })
+    }
     fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()>;
     fn sync_archive(&mut self) -> Result<Slot>;
@@ -57,10 +65,14 @@ impl BlockStore for Ledger {
     }
 
     fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        let executed = execute_next_block(self, block).ok()?;
+        self.compute_link(block).ok()
+    }
+
+    fn compute_link(&mut self, block: &Block) -> Result<ChainLink> {
+        let executed = execute_next_block(self, block)?;
         let link = executed.state.get_link();
         self.keep_speculation(executed);
-        Some(link)
+        Ok(link)
     }
 
     fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
@@ -144,6 +156,11 @@ impl Finalizer {
                 self.progress
                     .inputs
                     .extend(link.map(|link| Input::Speculated { block_hash, link }));
+            }
+            Some(LedgerTask::CheckLink(block, link)) => {
+                if store.compute_link(block)? != *link {
+                    return Err(StorageError::Diverged { slot: link.slot });
+                }
             }
             Some(LedgerTask::InstallState(verified)) => {
                 store.install_state(verified)?;

@@ -30,7 +30,9 @@ pub use statement::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
 };
 pub use statement_verifier::{StatementPart, StatementVerifier};
-pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
+pub use status::{
+    BlockSummary, Health, ObserverStatus, PeerStatus, Problem, SlotAtTime, Status, ValidatorState,
+};
 pub use stream::{BlockStreamItem, decode_frame, encode_frame};
 pub use usage::{IdentityUsage, MemberUsage};
 pub use verdict::{

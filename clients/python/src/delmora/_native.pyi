@@ -40,7 +40,9 @@ _T = TypeVar("_T")
 _SecretKeys: TypeAlias = Mapping[int, bytes]
 _TlsPaths: TypeAlias = tuple[Path, Path, Path]
 _VerifierArguments: TypeAlias = tuple[str, str, Path | None, str]
-_NetworkFields: TypeAlias = tuple[_VerifierArguments, list[tuple[int, str]], _TlsPaths | None, dict[int, bytes]]
+_NetworkFields: TypeAlias = tuple[
+    _VerifierArguments, list[tuple[int, str]], list[str], _TlsPaths | None, dict[int, bytes]
+]
 
 VERSION: str
 
@@ -118,7 +120,12 @@ class Stream(Generic[_T]):
 @final
 class Client:
     def __new__(
-        cls, genesis: Verifier, endpoints: list[tuple[int | None, str]], tls: _TlsPaths | None, timeout_s: float
+        cls,
+        genesis: Verifier,
+        endpoints: list[tuple[int | None, str]],
+        observers: list[str],
+        tls: _TlsPaths | None,
+        timeout_s: float,
     ) -> Self: ...
     def close(self) -> None: ...
     def submit_transfers(self, transfers: list[SignedTransfer], secret_keys: _SecretKeys) -> Task[list[Result]]: ...

@@ -42,6 +42,7 @@ class AsyncClient:
 
     With `validator_indexes`, by URL, failover prefers other regions. `secret_keys` holds the 32-byte Ed25519 seeds by
     member, for cancellations and migrations. Any number of tasks, event loops and threads may share a client.
+    History is read from `observer_urls` first. With an empty `urls`, they serve every read, and nothing is submitted.
     Every call may be cancelled. Transfers that were passed to it may still take effect.
     """
 
@@ -56,11 +57,15 @@ class AsyncClient:
         timeout_s: float = 60,
         secret_keys: Mapping[int, bytes] | None = None,
         validator_indexes: Mapping[str, int] | None = None,
+        observer_urls: Sequence[str] = (),
     ) -> None:
-        if isinstance(urls, str) or not urls or len({url.rstrip("/") for url in urls}) < len(urls):
+        if isinstance(observer_urls, str):
+            raise ValueError("observer_urls must be a list")
+        if isinstance(urls, str) or not (urls or observer_urls) or len({url.rstrip("/") for url in urls}) < len(urls):
             raise ValueError("urls must be a non-empty list without repeats")
         endpoints = [((validator_indexes or {}).get(url), url) for url in urls]
-        self._client = _native.Client(genesis, endpoints, None if tls is None else resolve_tls_files(tls), timeout_s)
+        tls_paths = None if tls is None else resolve_tls_files(tls)
+        self._client = _native.Client(genesis, endpoints, list(observer_urls), tls_paths, timeout_s)
         self._genesis, self._secret_keys = genesis, secret_keys or {}
 
     async def __aenter__(self) -> Self:

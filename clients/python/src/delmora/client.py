@@ -45,9 +45,16 @@ class Client:
         timeout_s: float = 60,
         secret_keys: Mapping[int, bytes] | None = None,
         validator_indexes: Mapping[str, int] | None = None,
+        observer_urls: Sequence[str] = (),
     ) -> None:
         self._calls = AsyncClient(
-            genesis, urls, tls=tls, timeout_s=timeout_s, secret_keys=secret_keys, validator_indexes=validator_indexes
+            genesis,
+            urls,
+            tls=tls,
+            timeout_s=timeout_s,
+            secret_keys=secret_keys,
+            validator_indexes=validator_indexes,
+            observer_urls=observer_urls,
         )
         self._calls._waiter = Waiter()
 

@@ -29,6 +29,7 @@ class Network:
     tls: TlsFiles | None = None
     secret_keys: dict[int, bytes] = field(default_factory=dict, repr=False)
     validator_indexes: dict[str, int] = field(default_factory=dict)
+    observer_urls: list[str] = field(default_factory=list)
 
     @classmethod
     def load_devnet(cls, directory: str | PathLike[str] = "devnet") -> Self:
@@ -44,9 +45,10 @@ class Network:
 
     @classmethod
     def _from_fields(cls, fields: "_native._NetworkFields") -> Self:
-        genesis_arguments, endpoints, tls_paths, secret_keys = fields
+        genesis_arguments, endpoints, observer_urls, tls_paths, secret_keys = fields
         urls, indexes = [url for _, url in endpoints], {url: index for index, url in endpoints}
-        return cls(Genesis(*genesis_arguments), urls, TlsFiles(*tls_paths) if tls_paths else None, secret_keys, indexes)
+        tls = TlsFiles(*tls_paths) if tls_paths else None
+        return cls(Genesis(*genesis_arguments), urls, tls, secret_keys, indexes, observer_urls)
 
     def sign_transfer(self, transfer: Transfer) -> SignedTransfer:
         """Like `sign_transfers`, with a signature of its own."""
@@ -77,4 +79,5 @@ class Network:
             timeout_s=timeout_s,
             secret_keys=self.secret_keys,
             validator_indexes=self.validator_indexes,
+            observer_urls=self.observer_urls,
         )

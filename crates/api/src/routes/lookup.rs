@@ -18,7 +18,7 @@ use crate::error::ApiError;
 use crate::format::{Format, ResultFormat};
 use crate::isolation::scheduler::WorkClass;
 use crate::slot_proofs::load_slot_proof;
-use crate::transfers::lookup::look_up_claims;
+use crate::transfers::current_lookup::look_up_current_claims;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -61,7 +61,7 @@ pub(super) async fn get_transfer(
         .expires_at_ms
         .unwrap_or(AbsenceClaim::UNKNOWN_EXPIRY);
     let claims = [AbsenceClaim { key, expires_at_ms }];
-    let results = look_up_claims(&context.state, &context.caller, &claims, true).await?;
+    let results = look_up_current_claims(&context.state, &context.caller, &claims, true).await?;
     if format == ResultFormat::Json {
         return Ok(Json(&results[0]).into_response());
     }
@@ -91,7 +91,7 @@ pub(super) async fn look_up_transfers(
     let claims = LookupRequest::decode_claims(&body, has_deadlines).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("keys")
     })?;
-    let results = look_up_claims(
+    let results = look_up_current_claims(
         &context.state,
         &context.caller,
         &claims,

@@ -8,6 +8,7 @@ mod flow_headers;
 mod guard;
 mod health;
 mod lookup;
+mod observers;
 mod openapi;
 mod request_body;
 mod response_body;
@@ -53,6 +54,8 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AuditorOrOperator, routes!(blocks::stream_summaries)),
         (AnyRole, routes!(blocks::get_chain_proof)),
         (AnyRole, routes!(blocks::find_slot)),
+        (Auditor, routes!(observers::serve_sync_request)),
+        (Auditor, routes!(observers::gather_attestations)),
         (AnyRole, routes!(usage::get_identity_usage)),
         (AnyRole, routes!(health::get_status)),
         (AuditorOrOperator, routes!(health::get_slot_trace)),

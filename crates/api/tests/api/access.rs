@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use delmora_api::Limits;
+use delmora_types::Assertion;
 use delmora_types::api::LookupRequest;
 use reqwest::Method;
 use serde_json::Value;
@@ -39,6 +40,8 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/settlement/state", "a*"),
     ("GET /v1/blocks/{slot}", "a*"),
     ("GET /v1/blocks?to=1", "a*"),
+    ("POST /v1/sync", "a*"),
+    ("POST /v1/attestations", "a*"),
     ("GET /v1/block-summaries?to=1", "ao*"),
     ("GET /v1/slots/{slot}/proof", ANY_ROLE),
     ("GET /v1/slots/{slot}/trace", "ao*"),
@@ -102,6 +105,7 @@ async fn every_route_admits_exactly_its_roles() {
                 "/v1/configuration/records" => {
                     serde_json::to_vec(&sign_suspension(&fixture)).unwrap()
                 }
+                "/v1/attestations" => borsh::to_vec(&Assertion::Absences(Vec::new())).unwrap(),
                 _ => Vec::new(),
             };
             let url = format!("{}{path}", fixture.url)

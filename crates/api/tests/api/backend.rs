@@ -319,6 +319,15 @@ impl ChainReader for MemoryBackend {
         proofs.skip(after as usize).take(max_count).collect()
     }
 
+    fn read_sync_reply(&self, request: &[u8], _: bool) -> Result<Option<Vec<u8>>, BackendError> {
+        Ok(Some(request.to_vec()))
+    }
+
+    /// It confirms only the assertion without claims.
+    fn read_assertion_verdict(&self, assertion: &Assertion) -> Result<bool, BackendError> {
+        Ok(*assertion == Assertion::Absences(Vec::new()))
+    }
+
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
         self.ledger.lock().checkpoint.clone()
     }
@@ -340,6 +349,7 @@ impl HealthReporter for MemoryBackend {
         let ledger = self.ledger.lock();
         let tip = ledger.blocks.last().map(|block| block.link);
         Status {
+            observer: None,
             health: None,
             state: ValidatorState::Ready,
             validator: ValidatorIndex(0),

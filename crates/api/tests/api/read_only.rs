@@ -1,6 +1,7 @@
 //! A server that only reads the chain.
 
 use delmora_api::{Api, Backend, Config, Limits, Server};
+use delmora_types::Assertion;
 use delmora_types::api::TransferResult;
 
 use crate::fixture::*;
@@ -37,4 +38,14 @@ async fn a_backend_without_a_submitter_serves_receipts_and_refuses_submissions()
     let response = request.body(encode_submission(&transfers)).send().await;
     let problem = expect_problem(response.unwrap(), 503, None).await;
     assert!(problem.detail.contains("read-only"), "{problem:?}");
+}
+
+#[tokio::test]
+async fn an_assertion_that_the_own_chain_does_not_confirm_reaches_no_peer() {
+    let fixture = Fixture::start().await;
+    let claim = fixture.sign_transfers(0, [1])[0].as_ref().into();
+    let body = borsh::to_vec(&Assertion::Absences(vec![claim])).unwrap();
+    let request = (fixture.client).post(format!("{}/v1/attestations", fixture.url));
+    let problem = expect_problem(request.body(body).send().await.unwrap(), 503, None).await;
+    assert!(problem.detail.contains("does not confirm"), "{problem:?}");
 }

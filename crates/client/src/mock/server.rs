@@ -220,6 +220,7 @@ impl Validator {
             ..Health::default()
         };
         let status = Status {
+            observer: None,
             health: Some(health),
             state: ValidatorState::Ready,
             validator: self.index,

@@ -20,10 +20,13 @@ pub struct Arguments {
     /// Number of validators [default: 4].
     #[arg(long, value_name = "N")]
     validators: Option<usize>,
+    /// Number of observers, from which the commands then read history [default: as many as DIR has].
+    #[arg(long, value_name = "K")]
+    observers: Option<usize>,
     /// Number of member banks [default: 201].
     #[arg(long, value_name = "M")]
     members: Option<u32>,
-    /// Validator i serves its API on port P+i and its peers on P+N+i [default: free ports].
+    /// Validator i serves its API on port P+i and its peers on P+N+i, and observer i on P+2N+i [default: free ports].
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
     /// The period in which a dated id is valid, and the longest deadline [default: 72 hours].
@@ -53,6 +56,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         executable: std::env::current_exe()?,
         directory: arguments.dir,
         validator_count: arguments.validators,
+        observer_count: arguments.observers,
         member_count: arguments.members,
         backup_views: scenario.parameters.backup_views,
         max_block_bytes: scenario.parameters.max_block_bytes,

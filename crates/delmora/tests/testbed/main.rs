@@ -12,6 +12,8 @@ mod full_disk;
 mod host_faults;
 mod lagging_endpoints;
 mod local_network;
+mod lying_source;
+mod observers;
 mod operations;
 mod operators;
 mod payments;

@@ -6,13 +6,14 @@
 use delmora_core::Report;
 use delmora_network::PeerCounters;
 use delmora_storage::{ColdStoreStatus, get_async_read_error};
-use delmora_types::ValidatorIndex;
 use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Configuration, ValidatorIndex};
 
 use super::progress::{
     NonVoters, describe_unknown_set, describe_validators, get_network_slot, get_stall,
 };
+use crate::node_state::NodeState;
 use crate::signing_status::describe_clock_step;
 use crate::state::SharedState;
 
@@ -50,11 +51,20 @@ pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<St
         .map(|_| "cold store failing: the log has the error".to_owned())
 }
 
-pub(crate) fn get_health(state: &SharedState) -> Health {
-    let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
-    let non_voters = NonVoters::from_report(configuration, &report);
-    let banned = list_peers(state, |peer| peer.is_banned);
-    let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
+pub(crate) fn describe_unsupported_version<'a>(
+    mut configurations: impl Iterator<Item = &'a Configuration>,
+) -> Option<String> {
+    let configuration = configurations.find(|configuration| {
+        configuration.get_protocol_version() > Configuration::MAX_PROTOCOL_VERSION
+    })?;
+    Some(format!(
+        "this release stops before slot {}, which runs protocol version {}",
+        configuration.get_first_slot(),
+        configuration.get_protocol_version()
+    ))
+}
+
+pub(crate) fn list_storage_warnings(state: &NodeState) -> Vec<String> {
     let (storage, index) = (
         state.reader.get_status(),
         state.reader.get_index_statistics(),
@@ -62,19 +72,29 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
     let describe_gap = |store: &str, slot_count: u64| {
         (slot_count > 0).then(|| format!("restoring {store}: {slot_count} slots are missing"))
     };
+    let warnings = [
+        storage
+            .cold_store
+            .as_ref()
+            .and_then(describe_cold_store_failure),
+        (storage.unreadable_segment_count > 0)
+            .then(|| "archive unreadable: the log names the file and the error".to_owned()),
+        get_async_read_error()
+            .map(|error| format!("slow index reads: asynchronous I/O is unavailable: {error}")),
+        describe_gap("the archive", storage.missing_slot_count),
+        describe_gap("the id history", index.missing_history_slot_count),
+    ];
+    warnings.into_iter().flatten().collect()
+}
+
+pub(crate) fn get_health(state: &SharedState) -> Health {
+    let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
+    let non_voters = NonVoters::from_report(configuration, &report);
+    let banned = list_peers(state, |peer| peer.is_banned);
+    let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
     let membership = state.membership.lock().clone();
     let warnings = [
-        membership
-            .get_window()
-            .iter()
-            .find(|committee| !committee.is_supported())
-            .map(|committee| {
-                format!(
-                    "this release stops before slot {}, which runs protocol version {}",
-                    committee.get_first_slot(),
-                    committee.get_protocol_version()
-                )
-            }),
+        describe_unsupported_version(membership.get_window().iter().map(|committee| &***committee)),
         match non_voters.get_count() {
             0 => None,
             count if count > configuration.get_max_faults() => Some("no quorum".to_owned()),
@@ -86,12 +106,6 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         describe_clock_step(&report, &state.config_file),
         describe_validators("banned", &banned),
         describe_validators("duplicate key", &duplicate_key),
-        storage
-            .cold_store
-            .as_ref()
-            .and_then(describe_cold_store_failure),
-        (storage.unreadable_segment_count > 0)
-            .then(|| "archive unreadable: the log names the file and the error".to_owned()),
         (report.missing_proof_count > 0).then(|| {
             format!(
                 "{} configuration proofs cannot be served, so new clients and validators fail; unless a peer supplies them, restore data_dir/configurations from a backup",
@@ -102,10 +116,6 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
             format!("a peer proves configuration {number} of another chain; compare the validators with `delmora verify`")
         }),
         describe_unknown_set(configuration, &report, get_stall(state)),
-        get_async_read_error()
-            .map(|error| format!("slow index reads: asynchronous I/O is unavailable: {error}")),
-        describe_gap("the archive", storage.missing_slot_count),
-        describe_gap("the id history", index.missing_history_slot_count),
     ];
     let mut unresponsive = [non_voters.silent, non_voters.unable_to_sign].concat();
     unresponsive.sort_unstable();
@@ -116,7 +126,9 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         time_ms: get_unix_time_ms(),
         network_slot: get_network_slot(configuration, &report),
         stall_ms: get_stall(state).as_millis() as u64,
-        warnings: warnings.into_iter().flatten().collect(),
+        warnings: (warnings.into_iter().flatten())
+            .chain(list_storage_warnings(state))
+            .collect(),
         unresponsive,
         banned,
         duplicate_key,

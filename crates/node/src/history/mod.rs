@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use delmora_core::message::{SyncContent, SyncRequest};
 use delmora_network::{Lane, Outgoing, TokenBucket};
-use delmora_persistence::LedgerHistory;
+use delmora_persistence::{EncodedReply, LedgerHistory};
+use delmora_storage::LedgerReader;
 use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
 
@@ -28,6 +29,27 @@ const MIN_CHARGED_BYTES: usize = 8 << 10;
 const MAX_READ_DURATION: Duration = Duration::from_millis(100);
 /// A thread that waits for budget notices shutdown within this time.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
+
+pub(crate) fn needs_cold_store(reader: &LedgerReader, request: &SyncRequest) -> bool {
+    request.content != SyncContent::PermanentRecords && !reader.is_slot_local(request.last)
+}
+
+/// With `is_local_only`, the reply ends before a further slot that is in the cold store.
+pub(crate) fn encode_sync_reply(
+    reader: &LedgerReader,
+    request: &SyncRequest,
+    is_local_only: bool,
+) -> EncodedReply {
+    let started_at = Instant::now();
+    let may_read = &|slot| {
+        slot >= request.last
+            || (started_at.elapsed() < MAX_READ_DURATION
+                && (!is_local_only || reader.is_slot_local(slot)))
+    };
+    let state = reader.get_state();
+    let parameters = state.get_configuration().get_parameters();
+    LedgerHistory { reader, may_read }.encode_sync_reply(request, parameters)
+}
 
 struct Shared {
     local_requests: RequestQueue,
@@ -100,10 +122,7 @@ impl Shared {
         let reader = &self.state.reader;
         while let Some((peer, request)) = self.local_requests.take_request() {
             match &self.cold_requests {
-                Some(queue)
-                    if request.content != SyncContent::PermanentRecords
-                        && !reader.is_slot_local(request.last) =>
-                {
+                Some(queue) if needs_cold_store(reader, &request) => {
                     self.queue_request(queue, peer, request)
                 }
                 queue => self.serve_request(peer, request, queue.is_some()),
@@ -125,14 +144,9 @@ impl Shared {
     /// Sends the reply, then waits until the budget covers it.
     fn serve_request(&self, peer: ValidatorIndex, request: SyncRequest, is_local_only: bool) {
         let (reader, started_at) = (&self.state.reader, Instant::now());
-        let may_read = &|slot| {
-            slot >= request.last
-                || (started_at.elapsed() < MAX_READ_DURATION
-                    && (!is_local_only || reader.is_slot_local(slot)))
-        };
+        let reply = encode_sync_reply(reader, &request, is_local_only);
         let state = reader.get_state();
         let parameters = state.get_configuration().get_parameters();
-        let reply = LedgerHistory { reader, may_read }.encode_sync_reply(&request, parameters);
         self.state
             .metrics
             .count_history_request(match reply.is_unavailable {

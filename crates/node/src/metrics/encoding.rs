@@ -6,7 +6,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetri
 use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-pub(super) fn encode_gauges(
+pub(crate) fn encode_gauges(
     encoder: &mut DescriptorEncoder,
     gauges: &[(&str, &str, f64)],
 ) -> fmt::Result {

@@ -16,7 +16,6 @@ use super::storage::encode_storage;
 use crate::health::{
     NonVoters, describe_hung_disk, get_network_slot, get_unready_reason, has_duplicate_key,
 };
-use crate::log_queue::get_dropped_line_count;
 use crate::state::SharedState;
 
 pub(super) struct SnapshotCollector {
@@ -49,34 +48,12 @@ impl Collector for SnapshotCollector {
         encode_traffic(&mut encoder, &self.network.get_counters())?;
         encode_metric(
             &mut encoder,
-            "delmora_dropped_log_lines",
-            "Log lines that standard error did not accept.",
-            ConstCounter::new(get_dropped_line_count()),
-        )?;
-        encode_metric(
-            &mut encoder,
             "delmora_tcp_bbr_failures",
             "TCP connections for which the kernel refused BBR.",
             ConstCounter::new(delmora_tcp::get_bbr_failure_count()),
         )?;
         encode_peer_traffic(&mut encoder, &self.network.get_peer_counters())?;
-        if let Some(seconds) = process::get_cpu_seconds() {
-            encode_metric(
-                &mut encoder,
-                "process_cpu_seconds",
-                "User and system time.",
-                ConstCounter::new(seconds),
-            )?;
-        }
-        if let Some(bytes) = process::get_resident_bytes() {
-            encode_metric(
-                &mut encoder,
-                "process_resident_memory_bytes",
-                "Resident set size.",
-                ConstGauge::new(bytes),
-            )?;
-        }
-        Ok(())
+        process::encode_process(&mut encoder)
     }
 }
 

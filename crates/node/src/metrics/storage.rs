@@ -10,7 +10,7 @@ use super::encoding::{encode_gauges, encode_metric};
 use crate::health::describe_cold_store_failure;
 
 #[rustfmt::skip]
-pub(super) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerReader) -> fmt::Result {
+pub(crate) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerReader) -> fmt::Result {
     let (archive, index) = (reader.get_status(), reader.get_index_statistics());
     let log = reader.get_log_statistics();
     let cold_store = archive.cold_store.unwrap_or_default();

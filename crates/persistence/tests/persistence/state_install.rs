@@ -2,18 +2,10 @@
 
 use delmora_core::{Input, VerifiedState};
 use delmora_persistence::{Finalizer, LedgerTask};
-use delmora_storage::{DataDirectory, DiskFault, Ledger, LedgerOptions, MemoryFileSystem};
-use delmora_types::{Genesis, Slot};
+use delmora_storage::{DiskFault, MemoryFileSystem};
+use delmora_types::Slot;
 
-use crate::support::{append_empty_block, create_genesis};
-
-fn open_ledger(disk: &MemoryFileSystem, genesis: &Genesis) -> Ledger {
-    let public_key = &genesis.get_validators()[0].public_key;
-    let directory =
-        DataDirectory::open_unlocked(disk.get_root(), &genesis.get_network_id(), public_key);
-    Ledger::open_without_threads(&directory.unwrap(), genesis, LedgerOptions::default(), None)
-        .unwrap()
-}
+use crate::support::{append_empty_block, create_genesis, open_ledger};
 
 /// The core aborts on an `Input::Archived` above its finalized slot.
 #[test]

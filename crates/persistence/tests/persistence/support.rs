@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use delmora_persistence::BlockStore;
-use delmora_storage::Ledger;
+use delmora_storage::{DataDirectory, Ledger, LedgerOptions, MemoryFileSystem};
 use delmora_types::dealer::deal_network;
 use delmora_types::{
     Block, CertifiedBlock, CommitCertificate, FinalizedBlock, Genesis, Manifest, Parameters,
@@ -13,6 +13,14 @@ use delmora_types::{
 pub fn create_genesis() -> Genesis {
     let network = deal_network(1, Parameters::new(0), &[("region", "127.0.0.1:0")], 1);
     network.unwrap().genesis
+}
+
+pub fn open_ledger(disk: &MemoryFileSystem, genesis: &Genesis) -> Ledger {
+    let public_key = &genesis.get_validators()[0].public_key;
+    let directory =
+        DataDirectory::open_unlocked(disk.get_root(), &genesis.get_network_id(), public_key);
+    Ledger::open_without_threads(&directory.unwrap(), genesis, LedgerOptions::default(), None)
+        .unwrap()
 }
 
 /// Appends a block of the first window, without signatures, which storage does not verify.

@@ -1,6 +1,7 @@
 //! `delmora devnet`: a local network that runs until it receives a signal.
 
 mod demo;
+mod observers;
 mod resume;
 
 use std::fs::File;
@@ -14,9 +15,10 @@ use delmora_types::{Genesis, IdLimits, MemberKey, SecretKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
+use self::observers::{Observers, resolve_observer_count};
 use crate::StopSignal;
 use crate::deployment::{ChainParameters, GENESIS_FILE, remove_file_if_present};
-use crate::network::{LocalNetwork, NetworkOptions};
+use crate::network::{LocalNetwork, NetworkOptions, ValidatorProcess};
 
 const DEVNET_FILE: &str = "devnet.json";
 const DEFAULT_VALIDATOR_COUNT: usize = 4;
@@ -34,6 +36,8 @@ pub struct DevnetOptions {
     pub directory: PathBuf,
     /// Number of validators.
     pub validator_count: Option<usize>,
+    /// Number of observers. By default, as many as the directory has.
+    pub observer_count: Option<usize>,
     /// Number of members.
     pub member_count: Option<u32>,
     /// Number of backup leader views.
@@ -46,7 +50,7 @@ pub struct DevnetOptions {
     pub permanent_id_quota: Option<u64>,
     /// Every member's first caps. Without any, the network has no settlement agent.
     pub net_debit_caps: Vec<InitialCap>,
-    /// The first of `2 * validator_count` ports. By default free ports are selected.
+    /// The first of `2 * validator_count + observer_count` ports. By default free ports are selected.
     pub base_port: Option<u16>,
     /// Whether links have the reference delays.
     pub has_delays: bool,
@@ -60,18 +64,38 @@ pub struct DevnetOptions {
 struct DevnetFile<'a> {
     version: FormatVersion<1>,
     validators: Vec<DevnetValidator<'a>>,
+    observers: Vec<DevnetServer<'a>>,
     members: &'a [MemberKey],
 }
 
 #[derive(Serialize)]
 struct DevnetValidator<'a> {
-    index: usize,
+    #[serde(flatten)]
+    server: DevnetServer<'a>,
     region: &'a str,
+}
+
+#[derive(Serialize)]
+struct DevnetServer<'a> {
+    index: usize,
     api_url: &'a str,
     pid: Option<u32>,
     data_dir: &'a Path,
     log_file: &'a Path,
     command: &'a [PathBuf],
+}
+
+impl<'a> DevnetServer<'a> {
+    fn new(index: usize, api_url: &'a str, process: &'a ValidatorProcess) -> Self {
+        Self {
+            index,
+            api_url,
+            pid: process.get_pid(),
+            data_dir: &process.resources.data_directory,
+            log_file: &process.log_file,
+            command: &process.command,
+        }
+    }
 }
 
 /// Returns the number of validators: that of an existing genesis, which the options must match.
@@ -163,24 +187,30 @@ fn prepare_settlement(
     )))
 }
 
-fn write_devnet_file(network: &LocalNetwork, directory: &Path) -> Result<()> {
+fn write_devnet_file(
+    network: &LocalNetwork,
+    observers: &Observers,
+    directory: &Path,
+) -> Result<()> {
     let deployment = &network.deployment;
     let validators = network
         .processes
         .0
         .iter()
         .map(|(&index, process)| DevnetValidator {
-            index,
+            server: DevnetServer::new(
+                index,
+                &deployment.addresses.validators[index].api_url,
+                process,
+            ),
             region: &deployment.genesis.get_validators()[index].region,
-            api_url: &deployment.addresses.validators[index].api_url,
-            pid: process.get_pid(),
-            data_dir: &process.resources.data_directory,
-            log_file: &process.log_file,
-            command: &process.command,
         });
+    let observers = (observers.processes.0.iter())
+        .map(|(&index, process)| DevnetServer::new(index, &observers.api_urls[index], process));
     let file = DevnetFile {
         version: FormatVersion,
         validators: validators.collect(),
+        observers: observers.collect(),
         members: &deployment.members,
     };
     Ok(create_json(
@@ -192,6 +222,7 @@ fn write_devnet_file(network: &LocalNetwork, directory: &Path) -> Result<()> {
 
 async fn supervise_network(
     network: &mut LocalNetwork,
+    observers: &mut Observers,
     directory: &Path,
     has_demo: bool,
 ) -> Result<()> {
@@ -200,7 +231,14 @@ async fn supervise_network(
         result = network.wait_until_ready() => result?,
         result = &mut resumption => result?,
     }
-    write_devnet_file(network, directory)?;
+    tokio::select! {
+        result = observers.wait_until_ready(&network.deployment) => result?,
+        result = &mut resumption => result?,
+    }
+    write_devnet_file(network, observers, directory)?;
+    for (index, url) in observers.api_urls.iter().enumerate() {
+        print_diagnostic!("observer {index} serves {url}");
+    }
     print_diagnostic!(
         "{} validators are ready; validator 0 serves {}\n{} lists all of them. Press Ctrl-C to stop.",
         network.processes.0.len(),
@@ -212,6 +250,9 @@ async fn supervise_network(
         loop {
             for (validator, description) in network.processes.poll_exits() {
                 print_diagnostic!("validator {validator} {description}");
+            }
+            for (observer, description) in observers.processes.poll_exits() {
+                print_diagnostic!("observer {observer} {description}");
             }
             tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         }
@@ -232,10 +273,11 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
     lock.try_lock()
         .with_context(|| format!("another devnet is using {}", directory.display()))?;
     let validator_count = resolve_validator_count(&options, &directory)?;
+    let observer_count = resolve_observer_count(options.observer_count, &directory)?;
     remove_file_if_present(&directory.join(DEVNET_FILE))?;
 
     let mut network = LocalNetwork::start_network(&NetworkOptions {
-        executable: options.executable,
+        executable: options.executable.clone(),
         directory: directory.clone(),
         validator_count,
         joining_count: 0,
@@ -248,7 +290,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
             ..ChainParameters::default()
         },
         settlement: prepare_settlement(options.net_debit_caps, &directory)?,
-        validator_config: options.validator_config,
+        validator_config: options.validator_config.clone(),
         base_port: options.base_port,
         has_delays: options.has_delays,
         has_tls: false,
@@ -256,13 +298,23 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         confinements: Default::default(),
         seed: rand::random(),
     })?;
+    let base_port = (options.base_port).map(|port| port.saturating_add(2 * validator_count as u16));
+    let mut observers = Observers::start_processes(
+        &options.executable,
+        &directory,
+        &network.deployment,
+        &options.validator_config,
+        (observer_count, base_port),
+    )?;
     let result = stop
         .run_cancellable(supervise_network(
             &mut network,
+            &mut observers,
             &directory,
             options.has_demo,
         ))
         .await;
+    observers.processes.stop_all(Signal::SIGTERM).await?;
     network.processes.stop_all(Signal::SIGTERM).await?;
     result.map(|_| ())
 }

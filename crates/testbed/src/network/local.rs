@@ -19,7 +19,7 @@ use crate::deployment::{
 use crate::observer::ValidatorApi;
 use crate::regions::get_local_region;
 
-const READY_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const READY_TIMEOUT: Duration = Duration::from_secs(300);
 /// The expected start-up time, by which genesis lies ahead so that no backlog of slots builds up.
 const BASE_STARTUP_MS: u64 = 300;
 const STARTUP_MS_PER_VALIDATOR: u64 = 40;

@@ -14,7 +14,7 @@ const BLOCK_SIZE: u16 = 16;
 const BLOCKS: Range<u16> = 10_000 / BLOCK_SIZE..28_000 / BLOCK_SIZE;
 
 /// Ports that were free when they were reserved. Dropping it releases their blocks.
-pub(super) struct PortReservation {
+pub(crate) struct PortReservation {
     pub ports: Vec<u16>,
     _block_listeners: Vec<TcpListener>,
 }

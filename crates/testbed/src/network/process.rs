@@ -19,7 +19,7 @@ use super::sync_delay::SyncDelay;
 use crate::deployment::{get_config_file, get_validator_directory, read_data_directory};
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Gives another thread access to a validator's resource use, across restarts.
@@ -101,26 +101,36 @@ impl ValidatorProcess {
         index: usize,
         confinement: Confinement,
     ) -> Result<Self> {
-        let validator_directory = get_validator_directory(directory, index);
         let config_file = get_config_file(directory, index);
-        let data_directory = read_data_directory(directory, index)?;
-        Ok(Self {
-            command: vec![
-                executable.into(),
-                "validator".into(),
-                "--config".into(),
-                config_file,
-            ],
+        let command = [
+            executable,
+            "validator".as_ref(),
+            "--config".as_ref(),
+            &config_file,
+        ];
+        let mut process = Self::from_command(
+            command.map(PathBuf::from).into(),
+            read_data_directory(directory, index)?,
+            get_validator_directory(directory, index).join("validator.log"),
+        );
+        process.confinement = confinement;
+        Ok(process)
+    }
+
+    /// Returns a process without confinement that is not started. `command` may run any server.
+    pub fn from_command(command: Vec<PathBuf>, data_directory: PathBuf, log_file: PathBuf) -> Self {
+        Self {
+            command,
             resources: ResourceHandle {
                 data_directory,
                 pid: Arc::default(),
             },
-            log_file: validator_directory.join("validator.log"),
-            confinement,
+            log_file,
+            confinement: Confinement::default(),
             child: None,
             sync_delay: None,
             cpu_quota: None,
-        })
+        }
     }
 
     /// Starts the process unless it is running. The calling thread must outlive it.

@@ -60,6 +60,15 @@ impl ValidatorApi {
         validators.into_iter().map(create_client).collect()
     }
 
+    /// Returns a client for the server at `base_url`, such as observer `index`.
+    pub fn from_url(deployment: &Deployment, index: usize, base_url: &str) -> Result<Self> {
+        Ok(Self {
+            validator: index,
+            base_url: base_url.to_owned(),
+            client: build_http_client(deployment)?,
+        })
+    }
+
     async fn send_request(&self, path: &str) -> Result<Response> {
         let request = self
             .client

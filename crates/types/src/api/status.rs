@@ -19,7 +19,7 @@ pub enum ValidatorState {
 pub struct Status {
     /// Whether this validator serves transfers and blocks.
     pub state: ValidatorState,
-    /// This validator's index.
+    /// This validator's index, or 65535 for an observer.
     pub validator: ValidatorIndex,
     /// The highest finalized slot, or 0.
     pub finalized_slot: Slot,
@@ -33,6 +33,18 @@ pub struct Status {
     /// What an operator must know. Absent with `peers=false`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub health: Option<Health>,
+    /// Present if this server is an observer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observer: Option<ObserverStatus>,
+}
+
+/// The part of the status that only an observer has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct ObserverStatus {
+    /// The `name` in its config file.
+    pub name: String,
+    /// The time since the timestamp of its last block.
+    pub lag_ms: u64,
 }
 
 /// One validator's view of its own and the network's condition.

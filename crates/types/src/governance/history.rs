@@ -7,8 +7,8 @@ use crate::api::EvidenceVerifier;
 use crate::attestation::{check_quorum, verify_attestations};
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, CoverageCertificate, Error,
-    ExecutionProof, FinalizedBlock, Genesis, GenesisVerifier, Hash, Parameters, Result,
+    AbsenceCertificate, AbsenceClaim, Assertion, ChainProof, Configuration, CoverageCertificate,
+    Error, ExecutionProof, FinalizedBlock, Genesis, GenesisVerifier, Hash, Parameters, Result,
     SignatureSet, Slot, SlotProof, Verifier,
 };
 
@@ -184,6 +184,17 @@ impl ConfigurationHistory {
             &certificate.claim.compute_digest(),
             &certificate.signatures,
         )
+    }
+
+    /// Requires that `signatures` prove `assertion` (R9, G7).
+    pub fn verify_assertion(&self, assertion: &Assertion, signatures: &SignatureSet) -> Result<()> {
+        let digest = assertion.compute_digest();
+        if !matches!(assertion, Assertion::Outcomes { .. }) {
+            return self.verify_quorum_attestations(&digest, signatures);
+        }
+        let (configuration, verifier) = self.find_attesters(signatures);
+        verify_attestations(&digest, signatures, configuration, verifier)?;
+        self.check_signers(Some(signatures))
     }
 
     fn verify_quorum_attestations(&self, digest: &Hash, signatures: &SignatureSet) -> Result<()> {

@@ -1,0 +1,174 @@
+//! Hands the sources' blocks to the ledger thread, or a recent state if the observer is far behind (R11).
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use delmora_client::Error;
+use delmora_core::message::{SyncContent, SyncPayload, SyncRequest};
+use delmora_core::{
+    StopReason, VerifiedState, get_anchored_state_slot, get_max_replayed_lag, restore_state,
+};
+use delmora_persistence::LedgerTask;
+use delmora_types::{CertifiedBlock, Configuration, FinalizedBlock, Slot};
+
+use super::retry::pause_after_error;
+use super::state::{ObserverState, Progress};
+use super::sync_request::fetch_reply;
+use crate::log_throttle::LogThrottle;
+
+/// Blocks that the ledger may have been handed and not yet executed.
+const MAX_UNEXECUTED_SLOTS: u64 = 4;
+
+pub(super) async fn follow_chain(state: Arc<ObserverState>, ledger: Sender<LedgerTask>) {
+    let proofs = state.node.reader.list_configuration_proofs(0, usize::MAX);
+    let mut delivery = Delivery {
+        state: &state,
+        ledger,
+        proof_count: proofs.len() as u64,
+    };
+    // G7: one honest source proves that an earlier set has ended.
+    let mut throttle = LogThrottle::default();
+    while let Err(error) = state.sources.update_configuration().await {
+        pause_after_error("fetch the configuration", error, &mut throttle).await;
+    }
+    loop {
+        // Blocks are executed meanwhile, so liveness does not depend on state sync.
+        let verified = tokio::select! {
+            never = delivery.deliver_blocks() => match never {},
+            verified = wait_for_state(&state) => verified,
+        };
+        let slot = verified.tip.link.slot;
+        if slot > state.get_progress().delivered_slot {
+            tracing::info!(%slot, "skipping to a state from a source");
+            delivery.deliver_tasks(slot, [LedgerTask::InstallState(verified.into())]);
+            (state.wait_for_progress(|progress| progress.published_slot >= slot)).await;
+        }
+    }
+}
+
+struct Delivery<'a> {
+    state: &'a ObserverState,
+    ledger: Sender<LedgerTask>,
+    /// The configuration proofs that the ledger has, or was handed.
+    proof_count: u64,
+}
+
+impl Delivery<'_> {
+    /// It is cancel safe: the next call continues after the delivered slot.
+    async fn deliver_blocks(&mut self) -> Infallible {
+        let (state, mut throttle) = (self.state, LogThrottle::default());
+        let first_slot = state.get_progress().delivered_slot.next();
+        let mut follower = state.sources.follow_blocks(first_slot);
+        let window = state.node.genesis.get_parameters().window;
+        loop {
+            let slot = state.get_progress().delivered_slot.next();
+            // G3: the executed state then has the configuration of `slot`.
+            let max_distance = MAX_UNEXECUTED_SLOTS.min(window);
+            (state.wait_for_progress(|progress| progress.published_slot + max_distance >= slot))
+                .await;
+            self.require_support(slot).await;
+            match follower.next_block().await {
+                Ok(finalized) => {
+                    if let Some(evidence) = follower.build_evidence() {
+                        state.insert_proof(evidence.proof);
+                    }
+                    self.deliver_block(finalized.expect("the range has no end"));
+                }
+                Err(error) => pause_after_error("fetch the next block", error, &mut throttle).await,
+            }
+        }
+    }
+
+    /// Stops the observer, and never completes, if this release lacks the protocol version of `slot`.
+    async fn require_support(&self, slot: Slot) {
+        let chain_state = self.state.node.reader.get_state();
+        let configuration = chain_state.get_governance().get_configuration(slot);
+        let version = configuration.get_protocol_version();
+        if version > Configuration::MAX_PROTOCOL_VERSION {
+            _ = (self.state.node.stop_reason).set(StopReason::UnsupportedVersion { version, slot });
+            std::future::pending().await
+        }
+    }
+
+    /// The source's outcomes are dropped: the ledger stores its own, if they yield the proved link.
+    fn deliver_block(&mut self, finalized: FinalizedBlock) {
+        let FinalizedBlock {
+            block,
+            certificate,
+            link,
+            ..
+        } = finalized;
+        let tasks = [
+            LedgerTask::CheckLink(block.clone(), link),
+            LedgerTask::Finalize {
+                block: CertifiedBlock { block, certificate },
+                // The validators hold the block durably, so its publication awaits no fsync.
+                is_logged: true,
+            },
+        ];
+        self.deliver_tasks(link.slot, tasks);
+    }
+
+    /// Sends the configuration proofs that are new, and then `tasks`, which advance the ledger to `slot`.
+    fn deliver_tasks(&mut self, slot: Slot, tasks: impl IntoIterator<Item = LedgerTask>) {
+        let proofs = self.state.verifier.list_proofs(self.proof_count);
+        let proof_tasks = proofs.into_iter().map(|proof| {
+            self.proof_count += 1;
+            LedgerTask::StoreProof(self.proof_count, proof.into())
+        });
+        for task in proof_tasks.chain(tasks) {
+            // The ledger thread exits first only if its disk fails during shutdown.
+            drop(self.ledger.send(task));
+        }
+        (self.state.progress).send_modify(|progress| progress.delivered_slot = slot);
+    }
+}
+
+/// Returns a state once that is cheaper than executing the missing blocks.
+async fn wait_for_state(state: &ObserverState) -> VerifiedState {
+    let is_needed = |progress: &Progress| {
+        let configuration = state.verifier.get_configuration();
+        let max_replayed_slots = state.sync_config.max_replayed_slots;
+        get_max_replayed_lag(configuration.get_parameters(), max_replayed_slots)
+            .is_some_and(|lag| progress.network_slot > progress.delivered_slot + lag)
+            && state.is_index_complete()
+    };
+    let mut throttle = LogThrottle::default();
+    loop {
+        state.wait_for_progress(is_needed).await;
+        match fetch_state(state).await {
+            Ok(verified) => return verified,
+            Err(error) => pause_after_error("fetch a state", error, &mut throttle).await,
+        }
+    }
+}
+
+/// Sources are not authenticated as validators, so only a certified header can confirm a state.
+async fn fetch_state(state: &ObserverState) -> Result<VerifiedState, Error> {
+    let (genesis, sources) = (&state.node.genesis, &state.history_sources);
+    sources.update_configuration().await?;
+    let progress = state.get_progress();
+    let anchored_slot = get_anchored_state_slot(genesis.get_parameters(), progress.network_slot);
+    let request = SyncRequest {
+        id: 0,
+        content: SyncContent::State,
+        // The latest state gets its anchor one window later, unless the chain halts.
+        last: match anchored_slot > progress.delivered_slot {
+            true => anchored_slot,
+            false => progress.network_slot,
+        },
+        slot_count: 1,
+    };
+    let reply = fetch_reply(state, request).await?;
+    let SyncPayload::State(snapshot, tip) = &reply.payload else {
+        unreachable!("a payload matches its request");
+    };
+    let reject_state = || sources.reject_source(reply.source, "the state is not on the chain");
+    let verified =
+        restore_state(genesis, &state.sync_config, snapshot, tip).ok_or_else(reject_state)?;
+    match sources.fetch_chain_hash(tip.link.slot).await? == tip.link.chain_hash {
+        true => Ok(verified),
+        false => Err(reject_state()),
+    }
+}
