@@ -38,6 +38,8 @@ pub(super) struct EndpointState {
     pub decided_slot: Slot,
     /// When it last stated an impairment, unless it has stated none since.
     pub impaired_at: Option<Time>,
+    /// Whether that impairment is one that its region probably shares.
+    pub is_isolated: bool,
     /// When it first stated none after one.
     pub recovered_at: Option<Time>,
     /// Whether its last answer was at the tip of the chain.
@@ -106,6 +108,7 @@ impl Endpoints {
             window_bytes: None,
             decided_slot: Slot(0),
             impaired_at: None,
+            is_isolated: false,
             recovered_at: None,
             is_current: false,
             response_time: None,

@@ -466,8 +466,9 @@ impl Selector {
                         }
                         // A validator of the same region is probably about to notice the same cut.
                         let regions = &endpoints.ranking.regions;
-                        REGION_PENALTY * (regions[candidate] == regions[active]).into()
-                            + endpoints.get_penalty(now, candidate)
+                        let shares_cut = endpoints.states[active].is_isolated
+                            && regions[candidate] == regions[active];
+                        REGION_PENALTY * shares_cut.into() + endpoints.get_penalty(now, candidate)
                     }
                     _ if state.answered_at <= Some(search.started_at) => {
                         endpoints.request_status_at(candidate, Time::ZERO, outbox);

@@ -161,7 +161,11 @@ fn a_bank_leaves_a_slow_disk_and_returns_when_it_has_recovered() {
     network.impairments[HOME] = Some(Impairment::SlowDisk);
     network.run_for(1000);
     for _ in 0..20 {
-        assert_ne!(network.failover.get_active_endpoint(), HOME);
+        assert_eq!(
+            network.failover.get_active_endpoint(),
+            1,
+            "the standby of the bank's region"
+        );
         network.run_for(1000);
     }
     (network.behaviors[HOME], network.impairments[HOME]) = (Behavior::Honest, None);

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use delmora_types::api::FlowState;
+use delmora_types::api::{FlowState, Impairment};
 
 use super::{FailureKind, Selector};
 use crate::failover::message::{EndpointIndex, Time};
@@ -18,6 +18,7 @@ impl Selector {
     pub fn record_flow_state(&mut self, now: Time, endpoint: EndpointIndex, flow_state: FlowState) {
         let state = &mut self.endpoints.states[endpoint];
         state.window_bytes = flow_state.window_bytes.or(state.window_bytes);
+        state.is_isolated = flow_state.impairment == Some(Impairment::Isolated);
         if flow_state.impairment.is_some() {
             state.impaired_at = Some(now);
             state.slot =
