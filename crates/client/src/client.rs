@@ -152,7 +152,7 @@ impl Client {
         transfer: Transfer,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
-        self.queue_transfer(transfer, None, |_, result| callback(result));
+        self.queue_attempt(Attempt::new(transfer, None), |_, result| callback(result));
     }
 
     /// Like [`Self::submit_transfer`], but signs `body` when it is first sent, in one bundle with the
@@ -175,7 +175,7 @@ impl Client {
         secret_key: &SecretKey,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
-        self.queue_body(body, secret_key, |_, result| callback(result));
+        self.queue_body(body, secret_key, false, |_, result| callback(result));
     }
 
     /// Like [`Self::submit_body`], and also returns the signed transfer that was sent, whatever the
@@ -189,7 +189,7 @@ impl Client {
     ) -> impl Future<Output = (Option<Transfer>, Result<Resolution, Error>)> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         let callback = move |transfer, result| drop(sender.send((transfer, result)));
-        self.queue_body(body, secret_key, callback);
+        self.queue_body(body, secret_key, true, callback);
         async move { receiver.await.unwrap_or((None, Err(Error::Closed))) }
     }
 
@@ -197,24 +197,33 @@ impl Client {
         &self,
         body: &TransferBody,
         secret_key: &SecretKey,
+        needs_signature: bool,
         callback: impl FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send + 'static,
     ) {
         match encode_unsigned(body) {
-            Ok(unsigned) => self.queue_transfer(unsigned, Some(secret_key.clone()), callback),
+            Ok(unsigned) => {
+                let attempt = Attempt::new(unsigned, Some(secret_key.clone()));
+                self.queue_attempt(
+                    Attempt {
+                        needs_signature,
+                        ..attempt
+                    },
+                    callback,
+                )
+            }
             Err(error) => callback(None, Err(error)),
         }
     }
 
     /// `callback` also gets the transfer, unless that was never signed.
-    fn queue_transfer(
+    fn queue_attempt(
         &self,
-        transfer: Transfer,
-        secret_key: Option<SecretKey>,
+        attempt: Attempt,
         callback: impl FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send + 'static,
     ) {
-        let configuration = self.get_configuration();
-        let permit = match check_transfer(&transfer, &configuration)
-            .and_then(|()| self.try_acquire_bytes(&transfer))
+        let permit = match (self.pool.verifier)
+            .with_configuration(|configuration| check_transfer(&attempt.transfer, configuration))
+            .and_then(|()| self.try_acquire_bytes(&attempt.transfer))
         {
             Ok(permit) => permit,
             Err(error) => return callback(None, Err(error)),
@@ -225,14 +234,10 @@ impl Client {
         };
         let caller = Caller {
             query: None,
-            callback: Box::new(report_result),
+            callback: report_result,
             permit,
         };
-        (self.submissions).submit_attempt(
-            Attempt::new(transfer, secret_key),
-            caller,
-            &configuration,
-        );
+        self.submissions.submit_attempt(attempt, caller);
     }
 
     /// Returns the share of `max_pending_bytes` for `transfer`.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwap;
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
@@ -11,7 +12,7 @@ use delmora_types::{
     GenesisVerifier, Hash, MemberId, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof,
     Transfer, Verifier,
 };
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::proof_store::ProofStore;
@@ -22,7 +23,8 @@ const CACHED_SLOT_COUNT: u64 = 1024;
 /// add the configurations that they learn.
 pub struct ProofVerifier {
     genesis: Genesis,
-    history: RwLock<Arc<ConfigurationHistory>>,
+    /// Every submission and result reads it, so a lock would be contended.
+    history: ArcSwap<ConfigurationHistory>,
     /// The proofs of `history`. It stays locked while one is added.
     proofs: Mutex<Vec<ConfigurationProof>>,
     store: Option<ProofStore>,
@@ -53,7 +55,7 @@ impl ProofVerifier {
             false => OnceLock::new(),
         };
         Self {
-            history: RwLock::new(Arc::new(ConfigurationHistory::new(&genesis))),
+            history: ArcSwap::from_pointee(ConfigurationHistory::new(&genesis)),
             proofs: Mutex::default(),
             store: None,
             outdated_slots: Mutex::default(),
@@ -99,7 +101,7 @@ impl ProofVerifier {
     pub fn create_file_verifier(&self) -> Self {
         let proofs = self.proofs.lock();
         Self {
-            history: RwLock::new(self.history.read().pin_validator_set().into()),
+            history: ArcSwap::new(self.history.load().pin_validator_set().into()),
             proofs: Mutex::new(proofs.clone()),
             unconfirmed_hashes: Some(Mutex::default()),
             switch: self.switch.clone(),
@@ -205,7 +207,7 @@ impl ProofVerifier {
     }
 
     fn set_history(&self, history: Arc<ConfigurationHistory>) {
-        *self.history.write() = history.clone();
+        self.history.store(history.clone());
         *self.outdated_slots.lock() = None;
         // The signers of a cached proof may belong to a set that has ended.
         for entry in &self.slot_proofs {
@@ -235,12 +237,17 @@ impl ProofVerifier {
 
     /// Returns the validator sets that are proved so far.
     pub fn get_history(&self) -> Arc<ConfigurationHistory> {
-        self.history.read().clone()
+        self.history.load_full()
     }
 
     /// Returns the latest proved configuration.
     pub fn get_configuration(&self) -> Configuration {
-        self.history.read().get_latest().clone()
+        self.history.load().get_latest().clone()
+    }
+
+    /// Like [`Self::get_configuration`], without writing to memory that other threads use.
+    pub(crate) fn with_configuration<T>(&self, read: impl FnOnce(&Configuration) -> T) -> T {
+        read(self.history.load().get_latest())
     }
 
     /// Returns whether `member` provably joined under protocol version 4, so that it has no older history.
@@ -260,7 +267,7 @@ impl ProofVerifier {
 
     /// `commitment` must be proved, which a block's certificate does not do.
     pub(crate) fn record_commitment(&self, slot: Slot, commitment: Option<&SlotCommitment>) {
-        let history = self.history.read();
+        let history = self.history.load();
         let latest = history.get_latest();
         if slot >= latest.get_first_slot()
             && commitment.is_some_and(|commitment| {
@@ -325,7 +332,7 @@ impl ProofVerifier {
     /// Returns whether a quorum has signed the valid `proof`, so that it outlasts its validator set (G7).
     pub fn is_permanent(&self, proof: &SlotProof) -> bool {
         self.history
-            .read()
+            .load()
             .find_minority_signatures(proof)
             .is_none()
     }
@@ -398,7 +405,7 @@ impl ProofVerifier {
 
 impl EvidenceVerifier for ProofVerifier {
     fn get_parameters(&self) -> Parameters {
-        self.history.read().get_parameters()
+        self.history.load().get_parameters()
     }
 
     fn get_switch_slot(&self) -> Option<Slot> {
@@ -406,7 +413,7 @@ impl EvidenceVerifier for ProofVerifier {
     }
 
     fn get_highest_max_block_bytes(&self) -> usize {
-        self.history.read().get_highest_max_block_bytes()
+        self.history.load().get_highest_max_block_bytes()
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {

@@ -14,6 +14,8 @@ pub(crate) struct ResultVerifier<'a> {
     parameters: Parameters,
     /// The slot proof of the last receipt, and the verified one that replaced it.
     last_proofs: Option<[Arc<SlotProof>; 2]>,
+    /// See [`crate::results::MIN_RESULTS_PER_PROOF_COPY`].
+    pub copies_proofs: bool,
 }
 
 impl<'a> ResultVerifier<'a> {
@@ -22,6 +24,7 @@ impl<'a> ResultVerifier<'a> {
             verifier,
             parameters: verifier.get_parameters(),
             last_proofs: None,
+            copies_proofs: false,
         }
     }
 
@@ -36,6 +39,10 @@ impl<'a> ResultVerifier<'a> {
             _ => {
                 let received = proof.clone();
                 self.verifier.accept_slot_proof(proof)?;
+                // A response with many slots copies only the first one's proof.
+                if std::mem::take(&mut self.copies_proofs) {
+                    *proof = Arc::new((**proof).clone());
+                }
                 self.last_proofs = Some([received, proof.clone()]);
             }
         }

@@ -17,6 +17,10 @@ use crate::slots::request_slot_proof;
 /// The client may have cancelled that request.
 const OMITTED_PROOF_TIMEOUT: Duration = Duration::from_millis(20);
 
+/// A response with this many results has its own copies of its slot proofs. Otherwise all threads would
+/// contend for the reference count of the newest one, twice for each receipt.
+pub(crate) const MIN_RESULTS_PER_PROOF_COPY: usize = 32;
+
 /// Decodes `expected_count` results from a response of `endpoint`. Proofs are not verified.
 pub(crate) async fn decode_results(
     pool: &Pool,
@@ -34,7 +38,11 @@ pub(crate) async fn decode_results(
         )));
     }
     let loading = (slots.into_iter()).map(|slot| load_omitted_proof(pool, endpoint, slot));
-    let response = response.into_response(try_join_all(loading).await?);
+    let mut proofs = try_join_all(loading).await?;
+    if expected_count >= MIN_RESULTS_PER_PROOF_COPY * proofs.len() {
+        (proofs.iter_mut()).for_each(|proof| *proof = Arc::new((**proof).clone()));
+    }
+    let response = response.into_response(proofs);
     Ok(response.map_err(RequestError::from_invalid)?.results)
 }
 

@@ -1,5 +1,8 @@
 //! Bundling, deadlines, and the checks that precede signing and sending.
 
+use std::cell::RefCell;
+
+use bytes::BytesMut;
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::currency::check_currency_code;
@@ -8,7 +11,7 @@ use delmora_types::{
 };
 
 use crate::Error;
-use crate::request_body::BundleMember;
+use crate::request_body::{BundleMember, UnsignedItem};
 
 /// Returns the `expires_at_ms` of a payment dated `date_ms`, as `delmora transfer submit --date` signs it.
 ///
@@ -72,11 +75,19 @@ pub fn sign_transfers<'a>(
     };
     let unsigned = Vec::from_iter(results.iter().enumerate().filter_map(list_item));
     let items = unsigned.iter().map(|(index, transfer)| {
-        let secret_key = get_secret_key(transfer.as_ref().get_debtor_member());
-        (*index, transfer, secret_key)
+        let debtor = transfer.as_ref().get_debtor_member();
+        UnsignedItem {
+            label: *index,
+            debtor,
+            transfer,
+            secret_key: get_secret_key(debtor),
+            needs_signature: true,
+        }
     });
     BundleMember::create_bundles(items.collect(), |index, member| {
-        results[index] = Ok(member.get_signed_transfer(&configuration.get_network_id()));
+        results[index] = Ok(member
+            .get_signed_transfer(&configuration.get_network_id())
+            .clone());
     });
     results
 }
@@ -90,9 +101,20 @@ fn get_key(body: &TransferBody) -> TransferKey {
 
 /// Validates `body` and attaches a signature of zeros.
 pub(crate) fn encode_unsigned(body: &TransferBody) -> Result<Transfer, Error> {
-    let transfer = body
-        .with_signature(Signature([0; 64]))
-        .map_err(build_error)?;
+    /// Consecutive bodies share an allocation, which keeps them adjacent for signing and verifying.
+    const BUFFER_BYTES: usize = 16 << 10;
+    thread_local! {
+        static BUFFER: RefCell<BytesMut> = RefCell::default();
+    }
+    let encode_body = |buffer: &mut BytesMut| {
+        let text_bytes =
+            body.debtor_account.len() + body.creditor_account.len() + body.remittance.len();
+        if buffer.capacity() < Transfer::MIN_BYTE_SIZE + text_bytes {
+            *buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        body.with_signature_in(Signature([0; 64]), buffer)
+    };
+    let transfer = BUFFER.with_borrow_mut(encode_body).map_err(build_error)?;
     require_deadline(&transfer).map(|()| transfer)
 }
 

@@ -1,9 +1,7 @@
 //! One submit request and the verification of its results.
 
 use delmora_types::Transfer;
-use delmora_types::api::{
-    FlowState, SealSchedule, SubmitRequest, TransferResult, TransferStatus, Verdict,
-};
+use delmora_types::api::{FlowState, SealSchedule, TransferResult, TransferStatus, Verdict};
 use http::StatusCode;
 
 use crate::configuration::may_be_from_ended_set;
@@ -13,8 +11,9 @@ use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{EndpointIndex, Response, TransferResponse};
 use crate::id_state::IdState;
 use crate::pool::Pool;
+use crate::request_body::{RequestItem, encode_request};
 use crate::result_verifier::ResultVerifier;
-use crate::results::decode_results;
+use crate::results::{MIN_RESULTS_PER_PROOF_COPY, decode_results};
 
 /// What one validator's result shows about one transfer.
 #[derive(Clone)]
@@ -58,17 +57,18 @@ pub(crate) struct VerifiedResponse {
     pub results: Vec<VerifiedResult>,
 }
 
-/// Submits `transfers`, and verifies their results.
+/// Submits `items`, and verifies their results.
 pub(crate) async fn send_transfers(
     pool: &Pool,
     endpoint: EndpointIndex,
-    transfers: Vec<Transfer>,
+    items: &[RequestItem],
     needs_impairment_response: bool,
 ) -> Result<VerifiedResponse, RequestError> {
-    let (transfer_count, request) = (transfers.len(), SubmitRequest { transfers });
+    let (request, transfers) = encode_request(items, &pool.verifier.get_genesis().get_network_id());
+    let transfer_count = transfers.len();
     let path = format!("/v1/transfers?timeout_ms={}", POLL_TIMEOUT.as_millis());
     let (headers, body) = pool.connections[endpoint]
-        .post_submission(&path, request.encode().into(), needs_impairment_response)
+        .post_submission(&path, request.into(), needs_impairment_response)
         .await?;
     // Only a response with results is sure to state an impairment.
     let flow_state = Some(parse_flow_state(&headers))
@@ -76,8 +76,8 @@ pub(crate) async fn send_transfers(
     let results = match body {
         Ok(body) => {
             let mut results = decode_results(pool, endpoint, &body, transfer_count).await?;
-            let verdicts = verify_results(pool, endpoint, &request.transfers, &mut results).await?;
-            (request.transfers.iter().zip(results).zip(verdicts))
+            let verdicts = verify_results(pool, endpoint, &transfers, &mut results).await?;
+            (transfers.into_iter().zip(results).zip(verdicts))
                 .map(|((transfer, result), verdict)| {
                     convert_result(pool, endpoint, transfer, result, verdict)
                 })
@@ -122,16 +122,21 @@ pub(crate) async fn send_transfers(
 async fn verify_results(
     pool: &Pool,
     endpoint: EndpointIndex,
-    transfers: &[Transfer],
+    transfers: &[&Transfer],
     results: &mut [TransferResult],
 ) -> Result<Vec<Option<Verdict>>, RequestError> {
     let verify = |results: &mut [TransferResult]| -> delmora_types::Result<Vec<_>> {
         let mut verifier = ResultVerifier::new(&pool.verifier);
-        (transfers.iter().zip(results))
-            .map(|(transfer, result)| {
-                verifier.accept_result(transfer.as_ref().into(), Some(transfer), result)
-            })
-            .collect()
+        verifier.copies_proofs = results.len() >= MIN_RESULTS_PER_PROOF_COPY;
+        let mut verdicts = Vec::with_capacity(results.len());
+        for (&transfer, result) in transfers.iter().zip(results) {
+            verdicts.push(verifier.accept_result(
+                transfer.as_ref().into(),
+                Some(transfer),
+                result,
+            )?);
+        }
+        Ok(verdicts)
     };
     if may_be_from_ended_set(results) {
         pool.synchronize_configuration().await;

@@ -1,20 +1,21 @@
 //! The task that runs the [`Failover`] state machine over HTTP.
 
 mod expiries;
+mod inbox;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Hash, IdKind, MemberId, SecretKey, Transfer};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use self::expiries::Expiries;
+use self::inbox::create_inbox;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::failover::transfer_map::TransferMap;
@@ -24,7 +25,7 @@ use crate::failover::{
 };
 use crate::id_state::IdState;
 use crate::pool::Pool;
-use crate::request_body::{BundleMember, RequestItem};
+use crate::request_body::{BundleMember, RequestItem, UnsignedItem};
 use crate::slots::request_proof;
 use crate::submit_request::{VerifiedResponse, VerifiedResult, send_transfers};
 use crate::{ClientConfig, Error};
@@ -39,6 +40,8 @@ pub(crate) struct Attempt {
     /// The debtor's key, unless the caller has signed `transfer`.
     pub secret_key: Option<SecretKey>,
     pub is_signed: bool,
+    /// Whether the callback needs `transfer`, and that of its result, with the signature that was sent.
+    pub needs_signature: bool,
     pub is_sent: bool,
     /// The start of `submit_timeout`.
     pub submitted_at: Instant,
@@ -53,6 +56,7 @@ impl Attempt {
         Self {
             transfer,
             is_signed: secret_key.is_none(),
+            needs_signature: true,
             is_sent: false,
             secret_key,
             submitted_at: Instant::now(),
@@ -66,25 +70,30 @@ struct Entry {
     callback: Callback,
     /// It replaces the unsigned transfer of `attempt` from the first request on.
     bundle_member: Option<BundleMember>,
+    /// These fields of the transfer are copied, because its bytes have left the cache when they are needed.
+    debtor: MemberId,
+    charged_bytes: u32,
+    expires_at_ms: u64,
 }
 
 /// The handle of the submitter's task, which ends when every handle is dropped and every attempt has ended.
 #[derive(Clone)]
 pub(crate) struct AttemptQueue {
     /// The callers bound it in bytes.
-    sender: mpsc::UnboundedSender<Entry>,
-    shared: Arc<SharedState>,
+    sender: Arc<inbox::Sender<Entry>>,
+    statistics: SharedStatistics,
     has_validators: bool,
 }
 
+type SharedStatistics = Arc<Mutex<(EndpointIndex, Counters)>>;
+
 impl AttemptQueue {
     pub fn start_task(pool: Arc<Pool>, config: &ClientConfig) -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let shared = Arc::new(SharedState::default());
-        tokio::spawn(Submitter::new(pool, shared.clone(), config).run_until_closed(receiver));
+        let ((sender, receiver), statistics) = (create_inbox(), SharedStatistics::default());
+        tokio::spawn(Submitter::new(pool, statistics.clone(), config).run_until_closed(receiver));
         Self {
-            sender,
-            shared,
+            sender: Arc::new(sender),
+            statistics,
             has_validators: !config.endpoints.is_empty(),
         }
     }
@@ -94,43 +103,24 @@ impl AttemptQueue {
             let reason = "observers accept no transfer; list a validator in endpoints";
             return callback(attempt, Err(Error::Unsupported(reason.into())));
         }
-        let byte_size = attempt.transfer.as_ref().get_charged_size();
+        let transfer = attempt.transfer.as_ref();
+        let byte_size = transfer.get_charged_size();
         let entry = Entry {
+            debtor: transfer.get_debtor_member(),
+            charged_bytes: byte_size as u32,
+            expires_at_ms: transfer.get_expires_at_ms(),
             attempt,
             callback,
             bundle_member: None,
         };
-        match self.sender.send(entry) {
-            Ok(()) => self.shared.add_unsent_bytes(byte_size),
-            Err(mpsc::error::SendError(entry)) => {
-                (entry.callback)(entry.attempt, Err(Error::Closed))
-            }
+        if let Err(entry) = self.sender.send_item(entry, byte_size) {
+            (entry.callback)(entry.attempt, Err(Error::Closed))
         }
     }
 
     /// Returns the active endpoint and the counters, as of the last poll.
     pub fn get_statistics(&self) -> (EndpointIndex, Counters) {
-        *self.shared.statistics.lock()
-    }
-}
-
-/// What the task shares with its handles.
-#[derive(Default)]
-struct SharedState {
-    statistics: Mutex<(EndpointIndex, Counters)>,
-    /// The bytes that wait for a request, so that the task is woken once by a full request instead of by every transfer.
-    unsent_bytes: AtomicUsize,
-    became_full: Notify,
-}
-
-impl SharedState {
-    fn add_unsent_bytes(&self, byte_count: usize) {
-        let previous_count = self.unsent_bytes.fetch_add(byte_count, Relaxed);
-        if (previous_count + 1..=previous_count + byte_count)
-            .contains(&Failover::FULL_REQUEST_BYTES)
-        {
-            self.became_full.notify_one();
-        }
+        *self.statistics.lock()
     }
 }
 
@@ -148,7 +138,7 @@ struct Declines {
 
 struct Submitter {
     pool: Arc<Pool>,
-    shared: Arc<SharedState>,
+    statistics: SharedStatistics,
     failover: Failover,
     network_id: Hash,
     origin: Instant,
@@ -164,7 +154,7 @@ struct Submitter {
 }
 
 impl Submitter {
-    fn new(pool: Arc<Pool>, shared: Arc<SharedState>, config: &ClientConfig) -> Self {
+    fn new(pool: Arc<Pool>, statistics: SharedStatistics, config: &ClientConfig) -> Self {
         let failover = Failover::new(FailoverConfig {
             regions: pool.list_regions(),
             max_block_bytes: pool.verifier.get_genesis().get_parameters().max_block_bytes,
@@ -179,7 +169,7 @@ impl Submitter {
         Self {
             network_id: pool.verifier.get_genesis().get_network_id(),
             pool,
-            shared,
+            statistics,
             failover,
             origin: Instant::now(),
             submit_timeout: config.submit_timeout,
@@ -192,21 +182,23 @@ impl Submitter {
         }
     }
 
-    async fn run_until_closed(mut self, mut submissions: mpsc::UnboundedReceiver<Entry>) {
-        let mut is_open = true;
+    async fn run_until_closed(mut self, inbox: inbox::Receiver<Entry>) {
+        let (mut is_open, mut arrivals) = (true, Vec::new());
         while is_open || !self.entries.is_empty() {
             let timeout = self
                 .failover
                 .get_wake_time()
                 .min(self.get_scan_time())
                 .saturating_sub(self.origin.elapsed());
+            // Until the send time, arrivals accumulate without waking this task.
+            let wake_bytes = match self.failover.get_queued_bytes() {
+                0 => 1,
+                // A full queue waits for flow control, which no arrival changes.
+                Failover::FULL_REQUEST_BYTES.. => usize::MAX,
+                byte_count => Failover::FULL_REQUEST_BYTES - byte_count,
+            };
             tokio::select! {
-                // Until the send time, arrivals accumulate in the channel without waking this task.
-                entry = submissions.recv(), if is_open && self.failover.get_queued_bytes() == 0 => match entry {
-                    Some(entry) => self.add_entry(entry),
-                    None => is_open = false,
-                },
-                () = self.shared.became_full.notified() => {}
+                () = inbox.wait_for_bytes(wake_bytes) => {}
                 Some(joined) = self.tasks.join_next() => self.handle_result(joined.ok()),
                 coverage = self.expiries.receive_coverage() => self.handle_coverage(coverage),
                 () = sleep(timeout) => {}
@@ -215,25 +207,12 @@ impl Submitter {
             while let Some(joined) = self.tasks.try_join_next() {
                 self.handle_result(joined.ok());
             }
-            self.shared.unsent_bytes.store(0, Relaxed);
-            // Arrivals during the loop wait, so that a fast caller cannot keep requests from being sent.
-            for _ in 0..submissions.len() {
-                submissions
-                    .try_recv()
-                    .into_iter()
-                    .for_each(|entry| self.add_entry(entry));
-            }
+            is_open = inbox.take_items(&mut arrivals);
+            let times = (self.origin.elapsed(), get_unix_time_ms());
+            (arrivals.drain(..)).for_each(|entry| self.add_entry(entry, times));
             self.scan_expiries();
             for action in self.failover.poll_actions(self.origin.elapsed()) {
                 self.perform_action(action);
-            }
-            // A full queue waits for flow control, which no arrival changes.
-            match self.failover.get_queued_bytes() {
-                Failover::FULL_REQUEST_BYTES.. => self
-                    .shared
-                    .unsent_bytes
-                    .store(Failover::FULL_REQUEST_BYTES, Relaxed),
-                byte_count => self.shared.add_unsent_bytes(byte_count),
             }
             let active = self.failover.get_active_endpoint();
             let previous = self.pool.active_endpoint.swap(active, Relaxed);
@@ -247,7 +226,9 @@ impl Submitter {
                     "submissions move"
                 );
             }
-            *self.shared.statistics.lock() = (active, self.failover.get_counters());
+            *self.statistics.lock() = (active, self.failover.get_counters());
+            // A fast caller must not keep this task from yielding.
+            tokio::task::coop::consume_budget().await;
         }
     }
 
@@ -255,24 +236,24 @@ impl Submitter {
         self.member.map(|member| member.0)
     }
 
-    fn add_entry(&mut self, entry: Entry) {
-        let deadline = match entry.attempt.transfer.as_ref().get_expires_at_ms() {
+    fn add_entry(&mut self, entry: Entry, (now, now_ms): (Duration, u64)) {
+        let deadline = match entry.expires_at_ms {
             0 => Duration::MAX,
-            expires_at_ms => {
-                let remaining_ms = expires_at_ms.saturating_sub(get_unix_time_ms());
-                self.origin.elapsed() + Duration::from_millis(remaining_ms)
-            }
+            expires_at_ms => now + Duration::from_millis(expires_at_ms.saturating_sub(now_ms)),
         };
+        self.expiries.min_deadline = self.expiries.min_deadline.min(deadline);
         let (submitted_at, byte_size) = (
             entry.attempt.submitted_at - self.origin,
-            entry.attempt.transfer.as_ref().get_charged_size(),
+            entry.charged_bytes as usize,
         );
         let id = (self.failover).add_expiring_transfer(submitted_at, deadline, byte_size);
         self.entries.push_value(id, entry);
     }
 
     fn finish_entry(&mut self, id: TransferId, result: Result<IdState, Error>) {
-        self.adopt_signature(id);
+        if self.entries[id].attempt.needs_signature {
+            self.adopt_signature(id);
+        }
         let entry = (self.entries.remove_value(id)).expect("each transfer ends once");
         if !self.declines.is_empty() {
             self.declines.remove(&id);
@@ -285,7 +266,7 @@ impl Submitter {
         if let Some(entry) = self.entries.get_mut(id)
             && let Some(member) = entry.bundle_member.take()
         {
-            entry.attempt.transfer = member.get_signed_transfer(&self.network_id);
+            entry.attempt.transfer = member.get_signed_transfer(&self.network_id).clone();
             entry.attempt.is_signed = true;
         }
     }
@@ -355,9 +336,15 @@ impl Submitter {
             let (entry, attempt) = (&self.entries[id], &self.entries[id].attempt);
             let is_unsigned = !attempt.is_signed && entry.bundle_member.is_none();
             let secret_key = attempt.secret_key.as_ref().filter(|_| is_unsigned)?;
-            Some((id, &attempt.transfer, secret_key))
+            Some(UnsignedItem {
+                label: id,
+                debtor: entry.debtor,
+                transfer: &attempt.transfer,
+                secret_key,
+                needs_signature: attempt.needs_signature,
+            })
         });
-        let mut members = Vec::new();
+        let mut members = Vec::with_capacity(ids.len());
         BundleMember::create_bundles(unsigned.collect(), |id, member| members.push((id, member)));
         const REASON: &str = "only unresolved transfers are sent";
         for (id, member) in members {
@@ -384,18 +371,13 @@ impl Submitter {
         };
         let task = match request {
             Request::Submit(ref ids) => {
-                let (items, network_id) = (self.collect_items(ids), self.network_id);
-                let first_transfer = self.entries[ids[0]].attempt.transfer.as_ref();
-                self.member = Some(first_transfer.get_debtor_member());
+                let items = self.collect_items(ids);
+                self.member = Some(self.entries[ids[0]].debtor);
                 let needs_response = self.failover.needs_impairment_response(endpoint);
                 self.tasks.spawn(async move {
-                    let transfers = items
-                        .into_iter()
-                        .map(|item| item.into_transfer(&network_id));
-                    let transfers = transfers.collect();
                     (
                         id,
-                        send_transfers(&pool, endpoint, transfers, needs_response).await,
+                        send_transfers(&pool, endpoint, &items, needs_response).await,
                     )
                 })
             }

@@ -55,7 +55,7 @@ impl SecretKey {
 
 impl PartialEq for SecretKey {
     fn eq(&self, other: &Self) -> bool {
-        self.get_public_key() == other.get_public_key()
+        Arc::ptr_eq(&self.0, &other.0) || self.get_public_key() == other.get_public_key()
     }
 }
 

@@ -6,7 +6,7 @@ mod json;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
@@ -179,31 +179,58 @@ impl TransferBody {
         Ok(Transfer(bytes.into()))
     }
 
+    /// Like [`Self::with_signature`], in the spare capacity of `buffer`, which must be empty. So transfers
+    /// can share an allocation.
+    pub fn with_signature_in(
+        &self,
+        signature: Signature,
+        buffer: &mut BytesMut,
+    ) -> Result<Transfer> {
+        bundle::check_single_signature(&signature.0)?;
+        buffer.reserve(self.validate_fields()?);
+        self.write_fields(buffer);
+        buffer.put_slice(&signature.0);
+        Ok(Transfer(buffer.split().freeze()))
+    }
+
     /// Validates and encodes the fields, with spare capacity for a signature.
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(self.validate_fields()?);
+        self.write_fields(&mut bytes);
+        Ok(bytes)
+    }
+
+    fn get_texts(&self) -> [&str; 3] {
+        [
+            &self.debtor_account,
+            &self.creditor_account,
+            &self.remittance,
+        ]
+    }
+
+    /// Returns the size of the transfer with a single signature.
+    fn validate_fields(&self) -> Result<usize> {
         match self.currency.as_bytes() {
             [MARKER_PREFIX, ..] => drop(Marker::from_body(self)?),
             currency => check_currency(currency)?,
         }
-        let texts = [
-            &self.debtor_account,
-            &self.creditor_account,
-            &self.remittance,
-        ];
-        let text_bytes: usize = texts.iter().map(|text| text.len()).sum();
-        let mut bytes = Vec::with_capacity(Transfer::MIN_BYTE_SIZE + text_bytes);
-        bytes.extend(self.debtor_member.0.to_be_bytes());
-        bytes.extend(self.id);
-        bytes.extend(self.creditor_member.0.to_be_bytes());
-        bytes.extend(self.amount_minor.to_be_bytes());
-        bytes.extend(self.currency.as_bytes());
-        bytes.extend(self.expires_at_ms.to_be_bytes());
-        for (field, text) in TEXT_FIELDS.iter().zip(texts) {
-            field.check_length(text.len())?;
-            bytes.extend(&(text.len() as u16).to_be_bytes()[2 - field.prefix_bytes..]);
-            bytes.extend(text.as_bytes());
+        let lengths = self.get_texts().map(str::len);
+        (TEXT_FIELDS.iter().zip(lengths))
+            .try_for_each(|(field, length)| field.check_length(length))?;
+        Ok(Transfer::MIN_BYTE_SIZE + lengths.iter().sum::<usize>())
+    }
+
+    fn write_fields(&self, output: &mut impl BufMut) {
+        output.put_u32(self.debtor_member.0);
+        output.put_slice(&self.id);
+        output.put_u32(self.creditor_member.0);
+        output.put_u64(self.amount_minor);
+        output.put_slice(self.currency.as_bytes());
+        output.put_u64(self.expires_at_ms);
+        for (field, text) in TEXT_FIELDS.iter().zip(self.get_texts()) {
+            output.put_uint(text.len() as u64, field.prefix_bytes);
+            output.put_slice(text.as_bytes());
         }
-        Ok(bytes)
     }
 }
 

@@ -215,6 +215,10 @@ impl Backlog {
             .map(|(id, entry)| (id, entry.submitted_at))
     }
 
+    pub fn find_min_deadline(&self) -> Time {
+        (self.entries.iter().map(|(_, entry)| entry.deadline).min()).unwrap_or(Time::MAX)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

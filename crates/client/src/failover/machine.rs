@@ -104,6 +104,11 @@ impl Failover {
         self.backlog.iter_expiring(submitted_by, deadline)
     }
 
+    /// Returns the earliest deadline that [`Self::iter_expiring`] compares, in one pass over all transfers.
+    pub fn find_min_deadline(&self) -> Time {
+        self.backlog.find_min_deadline()
+    }
+
     /// Sends a transfer whose deadline has passed only `delay` after it.
     pub fn set_expiry_delay(&mut self, delay: Duration) {
         self.backlog.queue.expiry_delay = delay;

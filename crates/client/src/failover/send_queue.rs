@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::message::{Time, TransferId};
+use super::transfer_map::TransferMap;
 
 /// A transfer is late once it has waited for this fraction of the time to its deadline.
 const LATE_DIVISOR: u32 = 4;
@@ -35,13 +36,42 @@ impl QueuedTransfer {
     }
 }
 
+/// Transfers by id. Most are inserted in that order, and need no tree.
+#[derive(Default)]
+struct OrderedTransfers {
+    ascending: TransferMap<QueuedTransfer>,
+    /// The highest id so far.
+    last_id: Option<TransferId>,
+    others: BTreeMap<TransferId, QueuedTransfer>,
+}
+
+impl OrderedTransfers {
+    fn insert_transfer(&mut self, id: TransferId, transfer: QueuedTransfer) {
+        if Some(id) > self.last_id {
+            self.last_id = Some(id);
+            self.ascending.push_value(id, transfer);
+        } else {
+            self.others.insert(id, transfer);
+        }
+    }
+
+    fn remove_transfer(&mut self, id: TransferId) -> Option<QueuedTransfer> {
+        (self.ascending.remove_value(id)).or_else(|| self.others.remove(&id))
+    }
+
+    fn get_first(&self) -> Option<(TransferId, &QueuedTransfer)> {
+        let other = (self.others.first_key_value()).map(|(id, transfer)| (*id, transfer));
+        (other.into_iter().chain(self.ascending.get_first())).min_by_key(|(id, _)| *id)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct SendQueue {
     now: Time,
     /// How long after its deadline a transfer enters the expired lane. Until then it is in none.
     pub expiry_delay: Time,
     /// A transfer that becomes late stays until it is the first.
-    timely: BTreeMap<TransferId, QueuedTransfer>,
+    timely: OrderedTransfers,
     pub timely_bytes: usize,
     /// The late and the expired transfers, by deadline.
     late: BTreeSet<(Time, TransferId)>,
@@ -52,11 +82,11 @@ impl SendQueue {
     pub fn insert_transfer(&mut self, id: TransferId, transfer: QueuedTransfer) {
         self.remove_transfer(id, transfer.deadline);
         self.timely_bytes += transfer.byte_size;
-        self.timely.insert(id, transfer);
+        self.timely.insert_transfer(id, transfer);
     }
 
     pub fn remove_transfer(&mut self, id: TransferId, deadline: Time) {
-        match self.timely.remove(&id) {
+        match self.timely.remove_transfer(id) {
             Some(transfer) => self.timely_bytes -= transfer.byte_size,
             None => _ = self.late.remove(&(deadline, id)),
         }
@@ -64,10 +94,10 @@ impl SendQueue {
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
-        while let Some(first) = self.timely.first_entry()
-            && first.get().late_at <= now
+        while let Some((id, first)) = self.timely.get_first()
+            && first.late_at <= now
+            && let Some(transfer) = self.timely.remove_transfer(id)
         {
-            let (id, transfer) = first.remove_entry();
             self.timely_bytes -= transfer.byte_size;
             self.late.insert((transfer.deadline, id));
         }
@@ -75,9 +105,7 @@ impl SendQueue {
 
     fn find_head(&self, lane: Lane) -> Option<(Time, TransferId)> {
         match lane {
-            Lane::Timely => {
-                (self.timely.first_key_value()).map(|(id, first)| (first.deadline, *id))
-            }
+            Lane::Timely => (self.timely.get_first()).map(|(id, first)| (first.deadline, id)),
             Lane::Late => (self.late.last().copied()).filter(|(deadline, _)| *deadline > self.now),
             Lane::Expired => (self.late.first().copied())
                 .filter(|(deadline, _)| deadline.saturating_add(self.expiry_delay) <= self.now),

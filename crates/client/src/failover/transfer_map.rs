@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use super::message::TransferId;
 
-const CHUNK_LENGTH: usize = 16;
+const CHUNK_LENGTH: usize = u16::BITS as usize;
 
 struct Chunk<T> {
     values: [Option<T>; CHUNK_LENGTH],
-    value_count: usize,
+    /// One bit for each value.
+    bitmap: u16,
 }
 
 /// A value that stays behind costs its chunk, and one pointer for each later chunk.
@@ -45,11 +46,11 @@ impl<T> TransferMap<T> {
         let chunk = self.chunks[chunk_index].get_or_insert_with(|| {
             Box::new(Chunk {
                 values: [const { None }; CHUNK_LENGTH],
-                value_count: 0,
+                bitmap: 0,
             })
         });
         chunk.values[index] = Some(value);
-        chunk.value_count += 1;
+        chunk.bitmap |= 1 << index;
     }
 
     pub fn get(&self, id: TransferId) -> Option<&T> {
@@ -67,8 +68,8 @@ impl<T> TransferMap<T> {
         let entry = self.chunks.get_mut(chunk_index)?;
         let chunk = entry.as_mut()?;
         let value = chunk.values[index].take()?;
-        chunk.value_count -= 1;
-        if chunk.value_count == 0 {
+        chunk.bitmap &= !(1 << index);
+        if chunk.bitmap == 0 {
             *entry = None;
             while self.chunks.pop_front_if(|chunk| chunk.is_none()).is_some() {
                 self.first_chunk_index += 1;
@@ -85,7 +86,10 @@ impl<T> TransferMap<T> {
     }
 
     pub fn get_first(&self) -> Option<(TransferId, &T)> {
-        self.iter().next()
+        let chunk = self.chunks.front()?.as_ref()?;
+        let index = chunk.bitmap.trailing_zeros() as usize;
+        let id = TransferId(self.first_chunk_index * CHUNK_LENGTH as u64 + index as u64);
+        Some((id, chunk.values[index].as_ref()?))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -24,18 +24,30 @@ const REVIEW_DELAY: Duration = Duration::from_millis(2);
 /// The second check covers a switch whose proof the client did not have at the first.
 const MAX_MIGRATION_CHECK_COUNT: u8 = 2;
 
-/// Who waits for an attempt.
-pub(crate) struct Caller {
+pub(crate) trait Callback: FnOnce(Attempt, PaymentResult) + Send + 'static {}
+
+impl<F: FnOnce(Attempt, PaymentResult) + Send + 'static> Callback for F {}
+
+/// Who waits for an attempt. Only a review boxes the callback by itself.
+pub(crate) struct Caller<F = Box<dyn Callback>> {
     /// What the uses of the id are compared with. `None` stands for the attempt's own transfer.
     pub query: Option<Box<Query>>,
-    pub callback: Box<dyn FnOnce(Attempt, PaymentResult) + Send>,
+    pub callback: F,
     /// The attempt's share of `max_pending_bytes`.
     pub permit: OwnedSemaphorePermit,
 }
 
-impl Caller {
+impl<F: Callback> Caller<F> {
     fn get_query(&self, attempt: &Attempt) -> Query {
         (self.query.as_deref().cloned()).unwrap_or_else(|| (&attempt.transfer).into())
+    }
+
+    fn into_boxed(self) -> Caller {
+        Caller {
+            query: self.query,
+            callback: Box::new(self.callback),
+            permit: self.permit,
+        }
     }
 
     fn report_result(self, attempt: Attempt, mut result: PaymentResult) {
@@ -103,17 +115,13 @@ impl Submissions {
         })
     }
 
-    /// Sends `attempt` once that cannot pay its id twice. `configuration` is the latest known one.
-    pub fn submit_attempt(
-        self: &Arc<Self>,
-        attempt: Attempt,
-        caller: Caller,
-        configuration: &Configuration,
-    ) {
-        if self.is_safe_to_send(&attempt.transfer, configuration) {
+    /// Sends `attempt` once that cannot pay its id twice.
+    pub fn submit_attempt(self: &Arc<Self>, attempt: Attempt, caller: Caller<impl Callback>) {
+        let is_safe = |configuration: &_| self.is_safe_to_send(&attempt.transfer, configuration);
+        if self.identity.pool.verifier.with_configuration(is_safe) {
             self.send_attempt((attempt, caller));
         } else {
-            self.queue_review((attempt, caller), None);
+            self.queue_review((attempt, caller.into_boxed()), None);
         }
     }
 
@@ -135,7 +143,7 @@ impl Submissions {
         }
     }
 
-    fn send_attempt(self: &Arc<Self>, (attempt, caller): Submission) {
+    fn send_attempt(self: &Arc<Self>, (attempt, caller): (Attempt, Caller<impl Callback>)) {
         let submissions = self.clone();
         let callback = move |attempt, result| match result {
             Ok(state) => submissions.handle_state((attempt, caller), state),
@@ -146,7 +154,11 @@ impl Submissions {
             .submit_attempt(attempt, Box::new(callback));
     }
 
-    fn handle_state(self: &Arc<Self>, (attempt, caller): Submission, state: IdState) {
+    fn handle_state(
+        self: &Arc<Self>,
+        (attempt, caller): (Attempt, Caller<impl Callback>),
+        state: IdState,
+    ) {
         let (query, parameters) = (
             caller.get_query(&attempt),
             &self.identity.pool.verifier.get_parameters(),
@@ -157,7 +169,7 @@ impl Submissions {
             _ => self.identity.needs_history(&query, &state, parameters),
         };
         match needs_review {
-            true => self.queue_review((attempt, caller), Some(state)),
+            true => self.queue_review((attempt, caller.into_boxed()), Some(state)),
             false => caller.report_result(attempt, convert_state(&query, state, parameters)),
         }
     }

@@ -214,10 +214,7 @@ where
                 .cloned();
             let readiness = readiness.clone().and(migration.map_or(Ok(()), Err));
             match readiness.and_then(|()| self.build_transfer(&item, &configuration)) {
-                Ok((transfer, query)) => {
-                    self.send_item(item, transfer, query, &configuration)
-                        .await?
-                }
+                Ok((transfer, query)) => self.send_item(item, transfer, query).await?,
                 Err(error) => {
                     refused.push(item);
                     errors.push(error);
@@ -314,13 +311,7 @@ where
         Ok((transfer, query))
     }
 
-    async fn send_item(
-        &mut self,
-        item: Item,
-        transfer: Transfer,
-        query: Query,
-        configuration: &Configuration,
-    ) -> Result<(), E> {
+    async fn send_item(&mut self, item: Item, transfer: Transfer, query: Query) -> Result<(), E> {
         while self.open_count >= MAX_OPEN_COUNT || !self.results.1.is_empty() {
             self.receive_result().await?;
         }
@@ -334,15 +325,11 @@ where
         );
         let caller = Caller {
             query: Some(Box::new(query)),
-            callback: Box::new(move |_, result| drop(sender.send((item, result)))),
+            callback: move |_, result| drop(sender.send((item, result))),
             permit,
         };
         self.open_count += 1;
-        (self.client.submissions).submit_attempt(
-            Attempt::new(transfer, secret_key),
-            caller,
-            configuration,
-        );
+        (self.client.submissions).submit_attempt(Attempt::new(transfer, secret_key), caller);
         Ok(())
     }
 

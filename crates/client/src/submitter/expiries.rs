@@ -41,6 +41,8 @@ pub(super) struct Expiries {
     next_scan_at: Time,
     /// When the last scan had a candidate.
     needed_at: Time,
+    /// No unresolved transfer has an earlier deadline, so a backlog with distant ones is not scanned.
+    pub min_deadline: Time,
 }
 
 impl Expiries {
@@ -99,7 +101,13 @@ impl Submitter {
             return;
         }
         let member = self.expiries.prover.as_ref().map(|prover| prover.member);
-        let mut candidates = self.list_candidates(now, member);
+        if self.expiries.min_deadline <= now + LEAD_TIME && self.expiries.candidates.is_empty() {
+            self.expiries.min_deadline = self.failover.find_min_deadline();
+        }
+        let mut candidates = match self.expiries.min_deadline <= now + LEAD_TIME {
+            true => self.list_candidates(now, member),
+            false => Vec::new(),
+        };
         let first_id_ms = candidates.iter().map(|candidate| candidate.id_ms).min();
         let expiries = &mut self.expiries;
         if member.is_none()

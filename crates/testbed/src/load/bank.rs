@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use delmora_client::{Client, ClientConfig, Error, Lookup, LookupKey, ProofVerifier, Resolution};
@@ -12,14 +12,14 @@ use delmora_types::{MemberId, SecretKey, Slot, TransferBody};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use super::completions::{CompletionQueue, SentTransfer};
+use super::completions::{CompletionQueue, SentBody, SentTransfer};
 use super::signer::SignedTransfers;
 use crate::workload::{Arrival, LoadPlan, Workload, build_bodies};
 
 const RESEND_TICK: Duration = Duration::from_millis(100);
 
 /// Transfers in order of arrival.
-type TransferQueue = VecDeque<Arc<SentTransfer>>;
+type TransferQueue = VecDeque<SentTransfer>;
 
 pub(super) struct BankClients {
     pub client: Client,
@@ -57,6 +57,7 @@ pub(super) struct Bank {
     key: SecretKey,
     plan: Arc<LoadPlan>,
     pub queue: Arc<CompletionQueue>,
+    last_sent: Mutex<Option<SentTransfer>>,
     /// Queue `i` holds the transfers that have been resent `i` times.
     resend_queues: Vec<Mutex<TransferQueue>>,
     /// The arrivals since the last poll.
@@ -86,6 +87,7 @@ impl Bank {
             key,
             plan,
             queue: Arc::new(queue),
+            last_sent: Mutex::default(),
             poll_queue: Mutex::default(),
             resent_count: AtomicU64::default(),
             polled_count: AtomicU64::default(),
@@ -108,13 +110,15 @@ impl Bank {
     /// Submits the bodies of `arrival`, as `signed` or else in a bundle, and returns their number.
     pub fn submit_arrival(&self, arrival: Arrival, signed: Option<SignedTransfers>) -> u64 {
         let submit_first = |signed, body: Option<&TransferBody>, is_conflicting| {
-            let sent = Arc::new(SentTransfer {
+            let sent_body = SentBody {
                 arrival,
                 signed,
                 is_conflicting,
                 first_verdict: OnceLock::new(),
-                queue: self.queue.clone(),
-            });
+            };
+            let mut last_sent = self.last_sent.lock();
+            let sent = SentTransfer::new(sent_body, last_sent.as_ref(), &self.queue);
+            *last_sent = Some(sent.clone());
             let client = if is_conflicting {
                 &self.direct_clients[0]
             } else {
@@ -152,7 +156,7 @@ impl Bank {
     /// signed transfer or `body`, the arrival's first body is built again.
     fn submit_transfer(
         &self,
-        sent: &Arc<SentTransfer>,
+        sent: &SentTransfer,
         body: Option<&TransferBody>,
         client: &Client,
         handle_result: impl FnOnce(&SentTransfer, Result<Resolution, Error>) + Send + 'static,
@@ -213,14 +217,14 @@ impl Bank {
     }
 
     fn resend_transfers(&self, resend_after_ms: u64) {
-        let mut resent = Vec::new();
+        let (mut resent, now) = (Vec::new(), Instant::now());
         for ((queue, client), attempt) in (self.resend_queues.iter())
             .zip(&self.direct_clients)
             .zip(1..)
         {
             queue.lock().extend(resent.drain(..));
-            let is_due = |sent: &mut Arc<SentTransfer>| {
-                sent.is_completed() || sent.get_age_ms() >= attempt * resend_after_ms
+            let is_due = |sent: &mut SentTransfer| {
+                sent.is_completed() || sent.get_age_ms(now) >= attempt * resend_after_ms
             };
             // The lock is held for one removal at a time, because the dispatcher needs it too.
             for sent in std::iter::from_fn(|| queue.lock().pop_front_if(is_due)) {
@@ -248,11 +252,16 @@ impl Bank {
             .await;
             let arrived = std::mem::take(&mut *self.poll_queue.lock());
             pending.extend(arrived);
-            pending.retain(|sent| !sent.is_completed());
-            let late = (pending.iter()).take_while(|sent| sent.get_age_ms() >= interval_ms);
-            let oldest: Vec<_> = (late.take(MAX_KEYS_PER_LOOKUP))
-                .map(|sent| (sent, self.build_body(sent)))
-                .collect();
+            // Only the front of a backlog is examined, since a pass over millions would block the thread.
+            let (mut oldest, now) = (Vec::new(), Instant::now());
+            while oldest.len() < MAX_KEYS_PER_LOOKUP
+                && let Some(sent) = pending
+                    .pop_front_if(|sent| sent.is_completed() || sent.get_age_ms(now) >= interval_ms)
+            {
+                oldest
+                    .extend((!sent.is_completed()).then(|| (sent.clone(), self.build_body(&sent))));
+            }
+            (oldest.iter().rev()).for_each(|(sent, _)| pending.push_front(sent.clone()));
             self.polled_count.fetch_add(oldest.len() as u64, Relaxed);
             let keys: Vec<_> = oldest
                 .iter()

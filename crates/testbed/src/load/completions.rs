@@ -1,6 +1,7 @@
 //! Collects the clients' results and records them as ranges.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -44,35 +45,70 @@ impl Progress {
 }
 
 /// One body, to which several clients and lookups may deliver a result.
-pub(super) struct SentTransfer {
+pub(super) struct SentBody {
     pub arrival: Arrival,
     /// `None` if the client signs the body, in a bundle.
     pub signed: Option<Transfer>,
     pub is_conflicting: bool,
     pub first_verdict: OnceLock<Verdict>,
-    pub queue: Arc<CompletionQueue>,
+}
+
+/// Consecutive bodies of one bank, which are adjacent in memory because they end together.
+pub(super) struct Slab {
+    bodies: [OnceLock<SentBody>; 16],
+    queue: Arc<CompletionQueue>,
+}
+
+/// A reference to a [`SentBody`].
+#[derive(Clone)]
+pub(super) struct SentTransfer {
+    slab: Arc<Slab>,
+    index: usize,
+}
+
+impl Deref for SentTransfer {
+    type Target = SentBody;
+
+    fn deref(&self) -> &SentBody {
+        (self.slab.bodies[self.index].get()).expect("the body is set before its reference")
+    }
 }
 
 impl SentTransfer {
+    /// Stores `body` after `previous`, which is the last one of the bank with `queue`.
+    pub fn new(body: SentBody, previous: Option<&Self>, queue: &Arc<CompletionQueue>) -> Self {
+        let (slab, index) = match previous {
+            Some(Self { slab, index }) if index + 1 < slab.bodies.len() => {
+                (slab.clone(), index + 1)
+            }
+            _ => {
+                let (bodies, queue) = (Default::default(), queue.clone());
+                (Arc::new(Slab { bodies, queue }), 0)
+            }
+        };
+        slab.bodies[index].get_or_init(|| body);
+        Self { slab, index }
+    }
+
     pub fn is_completed(&self) -> bool {
         self.first_verdict.get().is_some()
     }
 
-    /// Returns the time since the scheduled arrival.
-    pub fn get_age_ms(&self) -> u64 {
-        (self.queue.start.elapsed().as_millis() as u64)
+    /// Returns the time from the scheduled arrival to `now`.
+    pub fn get_age_ms(&self, now: Instant) -> u64 {
+        ((now - self.slab.queue.start).as_millis() as u64)
             .saturating_sub(self.arrival.offset_us / 1000)
     }
 
     /// Queues the first result, and any later one that differs from it.
     pub fn push_result(&self, result: Result<Resolution, Error>) {
         let now = Instant::now();
-        if now > self.queue.deadline {
+        if now > self.slab.queue.deadline {
             return;
         }
         // Only definite answers have a time, and equal times let long ranges of refusals merge.
         let elapsed_ms = if result.is_ok() {
-            self.queue.get_elapsed_ms(now)
+            self.slab.queue.get_elapsed_ms(now)
         } else {
             0
         };
@@ -102,7 +138,7 @@ impl SentTransfer {
             verdict,
             elapsed_ms,
         };
-        let mut unrecorded = self.queue.unrecorded.lock();
+        let mut unrecorded = self.slab.queue.unrecorded.lock();
         unrecorded.completed_count += u64::from(is_first);
         if self.is_conflicting {
             unrecorded.conflicting_completions.push(completion);

@@ -16,7 +16,7 @@ use crate::workload::LoadPlan;
 /// Arrivals are submitted on ticks, which bounds the wake-ups. The wait counts as latency.
 const DISPATCH_TICK_US: u64 = 500;
 /// A small part of what one core submits, so that a thread catches up soon after a preemption.
-const TRANSFERS_PER_THREAD_SECOND: f64 = 100_000.0;
+const TRANSFERS_PER_THREAD_SECOND: f64 = 250_000.0;
 /// The report names each second with a longer lag. It is a tenth of a healthy latency.
 const MAX_UNREPORTED_LAG_MS: u64 = 50;
 
@@ -140,7 +140,7 @@ mod tests {
 
     #[test]
     fn each_bank_is_in_one_group_and_the_rates_are_balanced() {
-        let rates = Vec::from_iter((0..).zip([40e3, 150e3, 30e3, 50e3, 20e3]));
+        let rates = Vec::from_iter((0..).zip([100e3, 375e3, 75e3, 125e3, 50e3]));
         assert_eq!(
             group_banks(rates.clone(), 8),
             [vec![1], vec![3, 4], vec![0, 2]]

@@ -1,8 +1,8 @@
 //! The contents of generated transfers.
 
 use delmora_types::{MemberId, TransferBody, TransferRef};
+use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 
 use super::plan::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES};
 
@@ -84,10 +84,10 @@ pub(crate) fn build_bodies(
         sequence,
         offset_us,
     } = arrival;
-    let seed_words = [plan.seed, plan.start_time_ms, bank.into(), sequence].map(u64::to_le_bytes);
-    let mut rng = ChaCha8Rng::from_seed(std::array::from_fn(|index| {
-        seed_words[index / 8][index % 8]
-    }));
+    // Each arrival of a run has another seed.
+    let run_seed =
+        SmallRng::seed_from_u64(plan.seed.rotate_left(32) ^ plan.start_time_ms).random::<u64>();
+    let mut rng = SmallRng::seed_from_u64(run_seed ^ (u64::from(bank) << 40 | sequence));
     let arrival_ms = plan.start_time_ms + offset_us / 1000;
     let id = match plan.workload.id_format {
         IdFormat::UuidV7 => uuid::Builder::from_unix_timestamp_millis(arrival_ms, &rng.random()),

@@ -147,12 +147,11 @@ impl PartialResponse {
                 .into_iter()
                 .map(|proof| (proof.header.slot, proof)),
         );
-        let results = std::mem::take(&mut self.results).into_iter();
-        Ok(SubmitResponse {
-            results: results
-                .map(|result| self.build_result(result))
-                .collect::<Result<_>>()?,
-        })
+        let mut results = Vec::with_capacity(self.results.len());
+        for result in std::mem::take(&mut self.results) {
+            results.push(self.build_result(result)?);
+        }
+        Ok(SubmitResponse { results })
     }
 
     fn get_row(&self, index: u32) -> Result<&TableRow> {

@@ -31,34 +31,63 @@ impl BundleHeader {
     }
 }
 
+/// Signs the bodies of at least two `unsigned` transfers, and returns the bodies too.
+fn sign_bodies<'a>(
+    unsigned: &'a [Transfer],
+    network_id: &Hash,
+    secret_key: &SecretKey,
+) -> (BundleHeader, PartialTree, Vec<&'a [u8]>) {
+    check_transfer_count(unsigned.len()).expect("the transfers fit one bundle");
+    let get_debtor = |item: &Transfer| item.as_ref().get_debtor_member();
+    assert!(
+        (unsigned.iter()).all(|item| get_debtor(item) == get_debtor(&unsigned[0])),
+        "a bundle has one debtor"
+    );
+    let bodies = Vec::from_iter(unsigned.iter().map(|item| item.as_ref().get_body()));
+    let (transfer_count, leaves) = (bodies.len() as u8, (0..).zip(Hash::compute_many(&bodies)));
+    let tree = build_tree(transfer_count, leaves, &[]).expect("every leaf is known");
+    let message = build_bundle_message(network_id, &tree.root, transfer_count);
+    let header = BundleHeader {
+        root: tree.root,
+        transfer_count,
+        signature: secret_key.sign(&message),
+    };
+    (header, tree, bodies)
+}
+
 impl Transfer {
     /// Like [`crate::TransferBody::sign_all`] for the bodies of `unsigned`, whose signatures are not read.
     ///
     /// # Panics
     /// Unless they are 1 to [`crate::UnsignedBundle::MAX_TRANSFERS`] transfers of one debtor.
     pub fn sign_bundle(unsigned: &[Self], network_id: &Hash, secret_key: &SecretKey) -> Vec<Self> {
-        check_transfer_count(unsigned.len()).expect("the transfers fit one bundle");
-        let mut debtors = unsigned
-            .iter()
-            .map(|item| item.as_ref().get_debtor_member());
-        let first_debtor = debtors.next();
-        assert!(
-            debtors.all(|debtor| Some(debtor) == first_debtor),
-            "a bundle has one debtor"
-        );
-        let bodies = Vec::from_iter(unsigned.iter().map(|item| item.as_ref().get_body()));
         if let [transfer] = unsigned {
-            let signature = secret_key.sign(&transfer.as_ref().build_signed_message(network_id));
-            return vec![Self([bodies[0], &signature.0].concat().into())];
+            let transfer = transfer.as_ref();
+            let signature = secret_key.sign(&transfer.build_signed_message(network_id));
+            return vec![Self([transfer.get_body(), &signature.0].concat().into())];
         }
-        let (transfer_count, leaves) = (bodies.len() as u8, (0..).zip(Hash::compute_many(&bodies)));
-        let tree = build_tree(transfer_count, leaves, &[]).expect("every leaf is known");
-        let message = build_bundle_message(network_id, &tree.root, transfer_count);
-        let header = BundleHeader {
-            root: tree.root,
-            transfer_count,
-            signature: secret_key.sign(&message),
-        };
+        let (header, tree, bodies) = sign_bodies(unsigned, network_id, secret_key);
         header.encode_bundle(&tree, &bodies)
+    }
+
+    /// Appends the encoding that a request has for the result of [`Self::sign_bundle`], without
+    /// building each transfer's Merkle path.
+    pub fn append_signed_bundle(
+        unsigned: &[Self],
+        network_id: &Hash,
+        secret_key: &SecretKey,
+        output: &mut Vec<u8>,
+    ) {
+        if unsigned.len() == 1 {
+            let signed = Self::sign_bundle(unsigned, network_id, secret_key);
+            return output.extend_from_slice(signed[0].as_bytes());
+        }
+        let (header, _, bodies) = sign_bodies(unsigned, network_id, secret_key);
+        header.write_head(
+            u128::MAX >> (u128::BITS as usize - bodies.len()),
+            &[],
+            output,
+        );
+        (bodies.iter()).for_each(|body| output.extend_from_slice(body));
     }
 }

@@ -144,9 +144,10 @@ fn encode_batch(slot: Slot, leaves: &[(&Leaf, Option<&Transfer>)]) -> EncodedBat
 /// Reads a table and hashes its trees. Their roots are not compared with any slot proof.
 pub(crate) fn read_table(reader: &mut impl Read) -> io::Result<Vec<TableRow>> {
     let mut transfers = Transfer::decode_all(codec::read_bytes(reader)?.into())?.into_iter();
-    let mut rows = Vec::new();
-    for encoded in codec::read_list::<EncodedBatch, _>(reader)? {
-        let decode_leaf = |EncodedLeaf { index, content }| {
+    let batches = codec::read_list::<EncodedBatch, _>(reader)?;
+    let mut rows = Vec::with_capacity(batches.iter().map(|batch| batch.leaves.len()).sum());
+    for encoded in batches {
+        let mut decode_leaf = |EncodedLeaf { index, content }| -> Result<_> {
             let signature = match content {
                 LeafContent::Hash(hash, signature) => return Ok((index, hash, signature, None)),
                 LeafContent::Transfer => None,
@@ -158,8 +159,10 @@ pub(crate) fn read_table(reader: &mut impl Read) -> io::Result<Vec<TableRow>> {
             let hash = hash_transfer_leaf(&transfer.as_ref().compute_body_hash(), &signature);
             Ok((index, hash, signature, Some(transfer)))
         };
-        let leaves: Vec<_> =
-            (encoded.leaves.into_iter().map(decode_leaf)).collect::<Result<_>>()?;
+        let mut leaves = Vec::with_capacity(encoded.leaves.len());
+        for leaf in encoded.leaves {
+            leaves.push(decode_leaf(leaf)?);
+        }
         let tree = PartialTree::from_multiproof(
             TreeKind::Transfers,
             encoded.outcome.transfer_count,
