@@ -6,6 +6,7 @@ use std::sync::Arc;
 use delmora_types::Slot;
 use parking_lot::Mutex;
 
+use super::admission_window::AdmissionWindow;
 use super::client::{Client, ClientRegistry};
 use super::connection_table::TableEntry;
 use super::memory::{ConnectionMemory, Reservation};
@@ -23,6 +24,7 @@ pub(crate) struct Connection {
     pub socket: Socket,
     pub memory: Arc<ConnectionMemory>,
     pub jobs: JobQueue,
+    pub admission_window: AdmissionWindow,
     /// Runs the connection's requests.
     pub spawner: Spawner,
     /// Responses without a body that wait in the HTTP library for the socket to become writable.
@@ -45,6 +47,7 @@ impl Connection {
             socket,
             memory: client.memory.add_connection(),
             jobs: registry.create_job_queue(&client),
+            admission_window: AdmissionWindow::default(),
             spawner,
             blocked_responses: Mutex::default(),
             proved_slots: Mutex::default(),

@@ -1,6 +1,7 @@
 //! Isolation between clients: each gets a share of the connections, the memory, the I/O thread
 //! and the blocking threads, and divides it among its connections (`journal/api-isolation.md`).
 
+pub(crate) mod admission_window;
 pub(crate) mod batcher;
 pub(crate) mod client;
 pub(crate) mod connection;

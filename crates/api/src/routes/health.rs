@@ -39,8 +39,9 @@ pub(super) async fn get_status(
     Query(parameters): Query<StatusParameters>,
     request: Request,
 ) -> Response {
-    let member = (request.extensions().get::<Caller>())
-        .and_then(|caller| find_flow_member(caller.connection.roles, request.headers()));
+    let connection = (request.extensions().get::<Caller>()).map(|caller| &*caller.connection);
+    let member =
+        connection.and_then(|connection| find_flow_member(connection.roles, request.headers()));
     let mut status = state.get_status();
     if parameters.peers == Some(false) {
         status.peers.clear();
@@ -50,7 +51,7 @@ pub(super) async fn get_status(
         health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);
     }
     let mut response = Json(status).into_response();
-    insert_flow_headers(&state, member, response.headers_mut());
+    insert_flow_headers(&state, connection, member, response.headers_mut());
     response
 }
 

@@ -22,7 +22,9 @@ use crate::transfers::submission::{Submission, SubmissionResults};
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// Bodies up to this size are decoded on the I/O thread.
-const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
+const MAX_INLINE_JSON_BYTES: usize = 64 << 10;
+/// The same time, about 0.5 ms, decodes the client's largest binary request.
+const MAX_INLINE_BINARY_BYTES: usize = 300_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -51,7 +53,12 @@ pub(super) async fn submit_transfers(
     let mut member = find_flow_member(context.caller.connection.roles, request.headers());
     let result = handle_submission(&context, parameters, request, &mut member).await;
     let mut response = result.into_response();
-    insert_flow_headers(&context.state, member, response.headers_mut());
+    insert_flow_headers(
+        &context.state,
+        Some(&context.caller.connection),
+        member,
+        response.headers_mut(),
+    );
     response
 }
 
@@ -74,7 +81,11 @@ async fn handle_submission(
     let admitter = state.get_admitter()?;
 
     let received_at = Instant::now();
-    let candidates = if body.len() <= MAX_INLINE_BODY_BYTES {
+    let max_inline_bytes = match format {
+        Format::Json => MAX_INLINE_JSON_BYTES,
+        Format::Binary => MAX_INLINE_BINARY_BYTES,
+    };
+    let candidates = if body.len() <= max_inline_bytes {
         decode_submission(state, &{ body }, format)?
     } else {
         let state = state.clone();

@@ -116,15 +116,14 @@ impl Admitter {
         })
     }
 
-    /// Returns the admissions of `candidates`, which have waited since `queued_at`.
+    /// Returns the admissions of `candidates`.
     pub(super) async fn admit_transfers(
         self: &Arc<Self>,
         caller: &Caller,
         mut candidates: &[Candidate],
         policy: RepeatPolicy,
-        queued_at: Instant,
     ) -> Result<Admissions, ApiError> {
-        let mut deadline = queued_at + MAX_QUEUE_TIME;
+        let mut deadline = Instant::now() + MAX_QUEUE_TIME;
         let mut admissions = Admissions {
             items: Vec::with_capacity(candidates.len()),
             time_ms: get_unix_time_ms(),

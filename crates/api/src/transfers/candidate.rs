@@ -162,6 +162,16 @@ pub(super) struct Admissions {
 }
 
 impl Admissions {
+    /// Counts the transfers that are pending or finalized.
+    pub fn count_admitted(&self) -> usize {
+        let count_transfers = |item: &Admission| match item {
+            Admission::Pending(_, indexes) => indexes.len(),
+            Admission::Finalized(_, transfers) => transfers.len(),
+            _ => 0,
+        };
+        self.items.iter().map(count_transfers).sum()
+    }
+
     /// Returns whether a transfer was refused with `cause`.
     pub fn has_refusal(&self, cause: Overload) -> bool {
         (self.items.iter())

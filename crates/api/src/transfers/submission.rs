@@ -57,13 +57,20 @@ impl Submission<'_> {
         let byte_count =
             count_transfers(candidates) * ELEMENT_BYTES + candidates.len() * Run::OVERHEAD_BYTES;
         (self.caller.reservation).add_bytes(byte_count, Priority::Admission)?;
-        let admissions = self
-            .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex, self.received_at)
-            .await?;
+        // If the wait for decoding counted, a long queue there would make every request late.
+        let admissions = (self.admit_transfers(candidates, RepeatPolicy::AnswerFromIndex)).await?;
+        let charged_bytes: usize =
+            (iter_transfers(candidates).map(|(_, transfer)| transfer.get_charged_size())).sum();
+        let byte_count =
+            charged_bytes * admissions.count_admitted() / count_transfers(candidates).max(1);
+        let open_bytes = (self.caller.connection.admission_window)
+            .record_admission(byte_count, self.received_at);
         let admitted_at_ms = admissions.time_ms;
         let is_backlogged = [Overload::Window, Overload::Bytes, Overload::Verification]
             .into_iter()
             .any(|cause| admissions.has_refusal(cause));
+        self.wait_for_answers(&admissions.items).await?;
+        drop(open_bytes);
         let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
         if !unproved.is_empty() {
             let transfers = iter_transfers(candidates)
@@ -71,9 +78,9 @@ impl Submission<'_> {
                 .map(|(_, transfer)| transfer.to_transfer());
             let runs = Run::from_transfers(&Vec::from_iter(transfers));
             let repeats = Vec::from_iter(runs.into_iter().map(Candidate::Run));
-            let admitting =
-                self.admit_transfers(&repeats, RepeatPolicy::RequireBlock, Instant::now());
-            let (repeat_answers, _) = self.complete_admissions(&repeats, admitting.await?).await?;
+            let admissions = (self.admit_transfers(&repeats, RepeatPolicy::RequireBlock)).await?;
+            self.wait_for_answers(&admissions.items).await?;
+            let (repeat_answers, _) = self.complete_admissions(&repeats, admissions).await?;
             for (index, answer) in unproved.into_iter().zip(repeat_answers) {
                 answers[index] = answer;
             }
@@ -90,11 +97,10 @@ impl Submission<'_> {
         &self,
         candidates: &[Candidate],
         policy: RepeatPolicy,
-        queued_at: Instant,
     ) -> Result<Admissions, ApiError> {
         let admitting = self
             .admitter
-            .admit_transfers(self.caller, candidates, policy, queued_at);
+            .admit_transfers(self.caller, candidates, policy);
         let result = timeout(self.wait_timeout + PERSISTENCE_TIMEOUT, admitting).await;
         result.map_err(|_| ApiError::service_unavailable("the admission timed out; resubmit"))?
     }
@@ -107,7 +113,6 @@ impl Submission<'_> {
             items: admissions, ..
         }: Admissions,
     ) -> Result<(Vec<Answer>, Vec<usize>), ApiError> {
-        self.wait_for_answers(&admissions).await?;
         let answer_count = count_transfers(candidates);
         (self.caller.reservation).add_bytes(answer_count * ANSWER_BYTES, Priority::Completion)?;
         let mut answers = Vec::with_capacity(answer_count);

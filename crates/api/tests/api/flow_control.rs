@@ -137,7 +137,7 @@ async fn a_client_learns_only_the_window_of_its_own_member() {
 async fn the_window_grows_with_a_change_of_the_block_size() {
     let fixture = Fixture::start().await;
     let old_state = probe_member(&fixture, &fixture.client, 0).await;
-    let max_block_bytes = 16_000_000;
+    let max_block_bytes = 64_000_000;
     let change = Change {
         operations: vec![Operation::SetMaxBlockBytes { max_block_bytes }],
         ..build_change(1)
@@ -148,6 +148,6 @@ async fn the_window_grows_with_a_change_of_the_block_size() {
     let new_state = probe_member(&fixture, &fixture.client, 0).await;
     assert_eq!(
         (old_state.window_bytes, new_state.window_bytes),
-        (Some(7_000_000), Some(56_000_000))
+        (Some(7_000_000), Some(32_000_000))
     );
 }
