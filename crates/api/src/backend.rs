@@ -7,9 +7,9 @@ use delmora_types::api::{BlockSummary, Health, SlotTrace, StatementPage, Status}
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, LocalPostDatedTimes, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot,
-    SlotSummary, StatementHead, Transfer, TransferKey,
+    Assertion, BodyHashes, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer,
+    HistoryQuery, IndexEntry, LocalPostDatedTimes, MemberId, ReceiptPaths, Sibling, SignatureSet,
+    Slot, SlotSummary, StatementHead, Transfer, TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -166,6 +166,12 @@ pub trait ReceiptSource: Send + Sync + 'static {
         &self,
         keys: &[TransferKey],
     ) -> Result<Vec<(ReceiptPaths, Transfer)>, BackendError>;
+
+    /// Returns applied transfers with any of `bodies`, by key. It may block, and omit scattered ones.
+    fn read_copies(
+        &self,
+        bodies: &BodyHashes,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>, BackendError>;
 
     /// Returns the memory that a cache of it takes.
     fn get_memory_bytes(&self) -> usize;

@@ -204,13 +204,13 @@ impl Chain {
     }
 
     /// Runs `job` on the receipts of a published `slot`, as `class` if its block is recent.
-    pub async fn process_receipts(
+    pub async fn process_receipts<T: Send + 'static>(
         &self,
         caller: &Caller,
         slot: Slot,
         class: WorkClass,
-        job: impl FnOnce(&dyn ReceiptSource) + Send + 'static,
-    ) -> Result<(), ApiError> {
+        job: impl FnOnce(&dyn ReceiptSource) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
         if let Some(recent) = self.get_recent_block(slot) {
             return (caller.run_job(class, move || job(recent.get_receipts()))).await;
         }
@@ -218,13 +218,13 @@ impl Chain {
         let Some(source) = self.load_receipt_source(caller, slot).await? else {
             let block = self.load_archived_block(caller, slot).await?;
             let job = move || (job(&BlockReceipts::new(block)), permit);
-            return caller.run_job(class, job).await.map(drop);
+            return caller.run_job(class, job).await.map(|(output, _)| output);
         };
         let class = match self.reader.is_slot_local(slot) {
             true => WorkClass::Archive,
             false => WorkClass::ColdStore,
         };
-        (caller.run_job(class, move || (job(&*source), permit)).await).map(drop)
+        (caller.run_job(class, move || (job(&*source), permit)).await).map(|(output, _)| output)
     }
 
     async fn acquire_block_permit(&self, caller: &Caller, slot: Slot) -> Result<Permit, ApiError> {

@@ -17,9 +17,9 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::parallel::run_serially;
 use delmora_types::{
-    Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
-    IndexEntry, LocalPostDatedTimes, MemberId, ReceiptPaths, Sibling, SignatureSet, Slot,
-    SlotSummary, StatementHead, Transfer, TransferKey,
+    Assertion, BodyHashes, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer,
+    HistoryQuery, IndexEntry, LocalPostDatedTimes, MemberId, ReceiptPaths, Sibling, SignatureSet,
+    Slot, SlotSummary, StatementHead, Transfer, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -59,6 +59,15 @@ impl ReceiptSource for ArchivedReceipts {
     ) -> Result<Vec<(ReceiptPaths, Transfer)>, BackendError> {
         Ok(read_for_client(|| {
             self.reader.read_uses(self.slot, &self.locator, keys)
+        })?)
+    }
+
+    fn read_copies(
+        &self,
+        bodies: &BodyHashes,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>, BackendError> {
+        Ok(read_for_client(|| {
+            self.reader.read_copies(self.slot, &self.locator, bodies)
         })?)
     }
 

@@ -104,7 +104,7 @@ pub use primitives::{
 };
 pub use receipt::builder::ReceiptBuilder;
 pub use receipt::list::{decode_receipts, encode_receipts};
-pub use receipt::outline::BlockOutline;
+pub use receipt::outline::{BlockOutline, BodyHashes};
 pub use receipt::{ExpandedReceipt, InclusionProof, Receipt, ReceiptPaths};
 pub use signature_set::SignatureSet;
 pub use slot_proof::{ExecutionProof, SlotProof};

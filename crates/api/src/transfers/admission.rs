@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::candidate::{Admission, Admissions, Candidate};
+use super::copy_search::Copies;
 use super::pending::{PendingRuns, report_resolutions};
 use super::screening::{ScreenedCandidate, Screener};
 use super::waiter::{PendingRun, Waiter};
@@ -39,6 +40,7 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// Part of a request that waits for a thread.
 struct QueuedCandidates {
     candidates: Vec<Candidate>,
+    copies: Arc<Copies>,
     /// From this time on, those that need a signature check are refused.
     deadline: Instant,
     /// Keeps the request charged if it is cancelled.
@@ -121,6 +123,7 @@ impl Admitter {
         self: &Arc<Self>,
         caller: &Caller,
         mut candidates: &[Candidate],
+        copies: Arc<Copies>,
         policy: RepeatPolicy,
     ) -> Result<Admissions, ApiError> {
         let mut deadline = Instant::now() + MAX_QUEUE_TIME;
@@ -135,7 +138,7 @@ impl Admitter {
                 continue;
             }
             let (part, weight) = split_part(&mut candidates);
-            let part = (self.admit_part(caller, part, weight, policy, deadline)).await?;
+            let part = (self.admit_part(caller, part, &copies, weight, policy, deadline)).await?;
             if !part.has_refusal(Overload::Verification) {
                 deadline = Instant::now() + MAX_QUEUE_TIME;
             }
@@ -149,12 +152,14 @@ impl Admitter {
         self: &Arc<Self>,
         caller: &Caller,
         candidates: &[Candidate],
+        copies: &Arc<Copies>,
         weight: usize,
         policy: RepeatPolicy,
         mut deadline: Instant,
     ) -> Result<Admissions, ApiError> {
         let queue_candidates = |deadline| QueuedCandidates {
             candidates: candidates.to_vec(),
+            copies: copies.clone(),
             deadline,
             _caller: caller.clone(),
         };
@@ -189,6 +194,7 @@ impl Admitter {
         let (now_ms, monotonic_ms) = (self.get_now_ms(&tip), self.pending.get_monotonic_ms());
         let mut chunk = Vec::from_iter(runs.iter().map(|run| ScreenedCandidate {
             admissions: Vec::new(),
+            copies: Vec::new(),
             unverified: Some((run, run.select_all())),
         }));
         // A later configuration can have revoked their keys.
@@ -222,7 +228,9 @@ impl Admitter {
         let now = Instant::now();
         let screen_request = |request: &'a QueuedCandidates| {
             (request.candidates.iter())
-                .map(|candidate| screener.screen_candidate(candidate, request.deadline <= now))
+                .map(|candidate| {
+                    screener.screen_candidate(candidate, &request.copies, request.deadline <= now)
+                })
                 .collect()
         };
         requests.iter().map(screen_request).collect()
@@ -297,6 +305,7 @@ impl Admitter {
         let (persisted, receiver) = oneshot::channel();
         let (persistence, mut inserted) = (receiver.shared(), Vec::new());
         for screened in chunks.iter_mut().flatten() {
+            screened.answer_copies();
             let is_used = |(_, verified): &(_, Selection)| !verified.is_empty();
             if let Some((run, verified)) = screened.unverified.filter(is_used) {
                 let create_waiter = |_: &Run| Waiter::new(persistence.clone());

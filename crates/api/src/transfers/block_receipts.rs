@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use ahash::AHashMap;
 use delmora_types::{
-    FinalizedBlock, Outcome, ReceiptBuilder, ReceiptPaths, Transfer, TransferKey, TransferRef,
+    BodyHashes, FinalizedBlock, Hash, Outcome, ReceiptBuilder, ReceiptPaths, Transfer, TransferKey,
+    TransferRef,
 };
 
 use crate::backend::{BackendError, ReceiptSource};
@@ -69,6 +70,27 @@ impl ReceiptSource for BlockReceipts {
             .build_all_paths(&indexes)
             .into_iter()
             .zip(transfers)
+            .collect())
+    }
+
+    fn read_copies(
+        &self,
+        bodies: &BodyHashes,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>, BackendError> {
+        let find_copy = |(key, body_hash): (&TransferKey, &Hash)| {
+            let index = *self.indexes.get(key)? as usize;
+            let is_copy = self.finalized.outcomes[index] == Outcome::Applied
+                && self.builder.get_body_hash(index) == Some(body_hash);
+            is_copy.then_some((index, *key))
+        };
+        let mut copies = Vec::from_iter(bodies.iter().filter_map(find_copy));
+        copies.sort_unstable();
+        let (indexes, keys): (Vec<_>, Vec<_>) = copies.into_iter().unzip();
+        Ok(self
+            .builder
+            .build_all_paths(&indexes)
+            .into_iter()
+            .zip(keys)
             .collect())
     }
 

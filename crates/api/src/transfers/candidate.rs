@@ -30,6 +30,11 @@ impl Candidate {
         }
     }
 
+    /// Returns the run, unless it is known to be pending.
+    pub fn get_new_run(&self) -> Option<&Run> {
+        self.get_run().filter(|_| matches!(self, Self::Run(_)))
+    }
+
     pub fn get_transfer_count(&self) -> usize {
         match self {
             Self::Refused(keys) => keys.len(),
@@ -65,7 +70,7 @@ impl Candidate {
 pub(super) enum Admission {
     /// They have the bodies at these indexes of this run.
     Pending(Arc<PendingRun>, Range<usize>),
-    /// They are exact copies of transfers that this slot has applied.
+    /// They have the bodies of transfers that this slot has applied.
     Finalized(Slot, Vec<(TransferKey, ReceiptPaths)>),
     Overloaded(Vec<TransferKey>, Overload),
     /// It was never valid.

@@ -1,9 +1,10 @@
 //! The steps of admission that precede the signature check. They change nothing.
 
 use delmora_mempool::{Decision, Overload, PendingTable, Placement, Run, Selection};
-use delmora_types::{ChainState, LocalPostDatedTimes, TransferRef};
+use delmora_types::{ChainState, LocalPostDatedTimes, ReceiptPaths, Slot, TransferRef};
 
 use super::candidate::{Admission, Candidate};
+use super::copy_search::Copies;
 use super::validity::check_transfer;
 use super::waiter::Waiter;
 use crate::backend::ChainReader;
@@ -15,6 +16,8 @@ pub(super) struct ScreenedCandidate<'a> {
     pub admissions: Vec<(usize, Admission)>,
     /// The run, if it has transfers that await their signature check.
     pub unverified: Option<(&'a Run, Selection)>,
+    /// The unverified transfers whose bodies are finalized, by ascending index.
+    pub copies: Vec<(usize, Slot, ReceiptPaths)>,
 }
 
 impl<'a> ScreenedCandidate<'a> {
@@ -24,6 +27,27 @@ impl<'a> ScreenedCandidate<'a> {
                 let first_index = placement.indexes.start;
                 (first_index, Admission::from_placement(run, placement))
             }));
+    }
+
+    /// Answers the copies that have passed the signature check, and removes them from `unverified`.
+    pub fn answer_copies(&mut self) {
+        let Some((run, verified)) = &mut self.unverified else {
+            return;
+        };
+        let copies = std::mem::take(&mut self.copies);
+        let answered = *verified & Selection::from_iter(copies.iter().map(|copy| copy.0));
+        *verified = *verified - answered;
+        for (index, slot, paths) in copies.into_iter().filter(|copy| answered.contains(copy.0)) {
+            let transfer = (run.get_transfer(index).get_key(), paths);
+            match self.admissions.last_mut() {
+                Some((first_index, Admission::Finalized(last_slot, transfers)))
+                    if (*last_slot, *first_index + transfers.len()) == (slot, index) =>
+                {
+                    transfers.push(transfer)
+                }
+                _ => (self.admissions).push((index, Admission::Finalized(slot, vec![transfer]))),
+            }
+        }
     }
 
     /// Iterates over the transfers whose signatures stand for all the unverified ones, with the indexes
@@ -63,11 +87,13 @@ impl Screener<'_> {
     pub fn screen_candidate<'a>(
         &self,
         candidate: &'a Candidate,
+        copies: &Copies,
         is_late: bool,
     ) -> ScreenedCandidate<'a> {
         let mut screened = ScreenedCandidate {
             admissions: Vec::with_capacity(1),
             unverified: None,
+            copies: Vec::new(),
         };
         let run = match candidate.decide_early() {
             Ok(admission) => {
@@ -77,13 +103,26 @@ impl Screener<'_> {
             Err(run) => run,
         };
         let finalized = self.find_finalized_copies(run, &mut screened.admissions);
-        let valid = (run.select_all() - finalized).filter(|index| {
+        let copied = (run.select_all() - finalized).filter(|index| {
+            let copy = (!copies.is_empty())
+                .then(|| {
+                    copies.find_copy(
+                        run.get_transfer(index).get_key(),
+                        &run.get_body_hashes()[index],
+                    )
+                })
+                .flatten();
+            copy.map(|(slot, paths)| screened.copies.push((index, slot, paths)))
+                .is_some()
+        });
+        let valid = (run.select_all() - finalized - copied).filter(|index| {
             let transfer = run.get_transfer(index);
             check_transfer(self.tip, self.now_ms, &self.post_dated_times, transfer)
                 .map_err(|refusal| screened.admissions.push((index, refusal)))
                 .is_ok()
         });
         let (mut placements, unverified) = self.table.screen_run(run, valid);
+        let unverified = unverified | copied;
         if is_late {
             placements.extend(unverified.iter_ranges().map(|indexes| Placement {
                 indexes,

@@ -13,6 +13,7 @@ use super::absences::attach_absences;
 use super::admission::{Admitter, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
 use super::candidate::{Admission, Admissions, Candidate, count_transfers, iter_transfers};
+use super::copy_search::{Copies, find_copies};
 use super::id_state::{IdState, find_id_states};
 use super::receipts::attach_receipts;
 use super::version_3;
@@ -57,8 +58,13 @@ impl Submission<'_> {
         let byte_count =
             count_transfers(candidates) * ELEMENT_BYTES + candidates.len() * Run::OVERHEAD_BYTES;
         (self.caller.reservation).add_bytes(byte_count, Priority::Admission)?;
+        let copies = Arc::new(match self.has_receipts {
+            true => find_copies(self.state, self.caller, candidates).await,
+            false => Copies::default(),
+        });
         // If the wait for decoding counted, a long queue there would make every request late.
-        let admissions = (self.admit_transfers(candidates, RepeatPolicy::AnswerFromIndex)).await?;
+        let admissions =
+            (self.admit_transfers(candidates, copies, RepeatPolicy::AnswerFromIndex)).await?;
         let charged_bytes: usize =
             (iter_transfers(candidates).map(|(_, transfer)| transfer.get_charged_size())).sum();
         let byte_count =
@@ -78,7 +84,9 @@ impl Submission<'_> {
                 .map(|(_, transfer)| transfer.to_transfer());
             let runs = Run::from_transfers(&Vec::from_iter(transfers));
             let repeats = Vec::from_iter(runs.into_iter().map(Candidate::Run));
-            let admissions = (self.admit_transfers(&repeats, RepeatPolicy::RequireBlock)).await?;
+            let admissions =
+                (self.admit_transfers(&repeats, Arc::default(), RepeatPolicy::RequireBlock))
+                    .await?;
             self.wait_for_answers(&admissions.items).await?;
             let (repeat_answers, _) = self.complete_admissions(&repeats, admissions).await?;
             for (index, answer) in unproved.into_iter().zip(repeat_answers) {
@@ -96,11 +104,12 @@ impl Submission<'_> {
     async fn admit_transfers(
         &self,
         candidates: &[Candidate],
+        copies: Arc<Copies>,
         policy: RepeatPolicy,
     ) -> Result<Admissions, ApiError> {
         let admitting = self
             .admitter
-            .admit_transfers(self.caller, candidates, policy);
+            .admit_transfers(self.caller, candidates, copies, policy);
         let result = timeout(self.wait_timeout + PERSISTENCE_TIMEOUT, admitting).await;
         result.map_err(|_| ApiError::service_unavailable("the admission timed out; resubmit"))?
     }

@@ -19,7 +19,7 @@ fn limit_member_to(transfer_count: usize) -> Limits {
     }
 }
 
-fn forge_transfer(member: u32, id: u128) -> Transfer {
+pub fn forge_transfer(member: u32, id: u128) -> Transfer {
     let signature = Signature([1; 64]);
     build_body(member, id).with_signature(signature).unwrap()
 }

@@ -14,10 +14,11 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord};
 use delmora_types::{
-    Assertion, BlockOutline, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare,
-    Configuration, FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry,
-    LocalPostDatedTimes, MemberId, Parameters, PostDatedTimes, ReceiptPaths, Sibling, SignatureSet,
-    Slot, StatementHead, Transfer, TransferKey, TransferRef, ValidatorIndex, Verifier,
+    Assertion, BlockOutline, BodyHashes, BodyLocation, ChainState, Checkpoint, Claim, Coin,
+    CoinShare, Configuration, FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery,
+    IndexEntry, LocalPostDatedTimes, MemberId, Parameters, PostDatedTimes, ReceiptPaths, Sibling,
+    SignatureSet, Slot, StatementHead, Transfer, TransferKey, TransferRef, ValidatorIndex,
+    Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -144,6 +145,17 @@ impl ReceiptSource for BatchSearch {
         let batches = self.finalized.block.get_batches().iter().enumerate();
         let search = |(index, batch)| outline.find_uses(index, batch, |key| keys.contains(key));
         Ok(batches.flat_map(search).collect())
+    }
+
+    fn read_copies(
+        &self,
+        bodies: &BodyHashes,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>, BackendError> {
+        let outline = BlockOutline::new(&self.finalized);
+        let batches = self.finalized.block.get_batches().iter().enumerate();
+        Ok(batches
+            .flat_map(|(index, batch)| outline.find_copies(index, batch, bodies))
+            .collect())
     }
 
     fn get_memory_bytes(&self) -> usize {

@@ -8,6 +8,9 @@ use delmora_types::api::{LookupRequest, TransferStatus};
 use delmora_types::{Batch, SkippedTransfer, Slot, Transfer, TransferBody, View};
 use reqwest::RequestBuilder;
 
+use crate::admission::forge_transfer;
+use crate::backend::GENESIS_TIME_MS;
+use crate::deduplication::build_uuid_v7;
 use crate::fixture::*;
 
 /// Finalizes each of 12 transfers in a block of its own, whose read then takes `read_delay`.
@@ -92,6 +95,37 @@ async fn lookups_and_resends_of_old_transfers_read_no_block() {
     assert_eq!(results[3].status, TransferStatus::Overloaded);
     assert_eq!(fixture.backend.block_read_count.load(Relaxed), 0);
     assert_eq!(fixture.backend.ledger.lock().receipt_source_read_count, 4);
+}
+
+#[tokio::test]
+async fn a_resend_of_old_transfers_looks_up_one_key_for_each_slot() {
+    for has_receipt_sources in [true, false] {
+        let fixture = Fixture::start().await;
+        let get_id = |index| build_uuid_v7(GENESIS_TIME_MS, 0) + index;
+        let mut transfers = fixture.sign_transfers(0, (0..301).map(get_id));
+        for block in transfers[..300].chunks(150) {
+            fixture.finalize_block(block);
+        }
+        let fixture = fixture.restart().await;
+        fixture.backend.ledger.lock().has_receipt_sources = has_receipt_sources;
+        transfers[10] = forge_transfer(0, get_id(10));
+        transfers[20] = fixture.sign_body(&TransferBody {
+            amount_minor: 7,
+            ..build_body(0, get_id(20))
+        });
+        let start_count = fixture.backend.ledger.lock().index_query_count;
+        let results = fixture.submit_now(&transfers).await;
+        for (index, (result, transfer)) in results.iter().zip(&transfers).enumerate() {
+            match index {
+                10 => assert_eq!(result.status, TransferStatus::Rejected),
+                20 => assert_eq!(result.status, TransferStatus::Conflict),
+                300 => assert_eq!(result.status, TransferStatus::Pending),
+                _ => fixture.assert_finalized(result, transfer, 1 + index as u64 / 150),
+            }
+        }
+        let key_count = fixture.backend.ledger.lock().index_query_count - start_count;
+        assert!(key_count < 10, "{key_count} keys were looked up");
+    }
 }
 
 const CONFLICT_COUNT: usize = 300;

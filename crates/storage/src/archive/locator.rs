@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use ahash::{AHashMap, AHashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use delmora_types::{Batch, BlockOutline, FinalizedBlock, ReceiptPaths, Transfer, TransferKey};
+use delmora_types::{
+    Batch, BlockOutline, BodyHashes, FinalizedBlock, ReceiptPaths, Transfer, TransferKey,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Result;
@@ -16,6 +18,12 @@ use crate::checksum::{decode_seeded, encode_seeded};
 
 /// The batches that are in memory at a time.
 const MAX_BATCHES_PER_READ: usize = 32;
+
+/// The tags of 1,000 keys match this many adjacent transfers by chance in one of a hundred full blocks.
+const MIN_ADJACENT_COUNT: usize = 4;
+
+/// Returns the concatenated ranges, as start and end offsets, of the block's segment.
+type ReadRanges<'a> = dyn Fn(&[(u64, u64)]) -> Result<Bytes> + 'a;
 
 /// A 16-bit hash of a key.
 type Tag = [u8; 2];
@@ -93,34 +101,76 @@ impl Locator {
             + size_of_val(&self.batch_ranges[..])
     }
 
-    /// Returns for each of `keys` the batches that have its tag, the most probable one last: that in
-    /// which the keys' tags are densest.
-    fn list_candidates(&self, keys: &[TransferKey]) -> AHashMap<TransferKey, Vec<usize>> {
-        let get_tag = |key| u16::from_le_bytes(compute_tag(key, self.keys.seed));
+    fn get_tag(&self, key: &TransferKey) -> u16 {
+        u16::from_le_bytes(compute_tag(key, self.keys.seed))
+    }
+
+    /// Calls `visit` for each batch with its index, its size, and the position and tag of each transfer
+    /// that has the tag of one of `keys`.
+    fn visit_matches<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a TransferKey>,
+        mut visit: impl FnMut(usize, usize, &[(usize, u16)]),
+    ) {
         let mut is_selected = vec![false; 1 << u16::BITS];
-        (keys.iter()).for_each(|key| is_selected[usize::from(get_tag(key))] = true);
+        keys.for_each(|key| is_selected[usize::from(self.get_tag(key))] = true);
         let (mut remaining, mut matches) = (self.keys.tags.as_chunks().0, Vec::new());
         for (batch_index, count) in self.keys.outline.iter_transfer_counts().enumerate() {
             let tags = remaining.split_off(..count).unwrap_or_default().iter();
-            let tags = tags.map(|tag| u16::from_le_bytes(*tag));
-            let tags = Vec::from_iter(tags.filter(|tag| is_selected[usize::from(*tag)]));
-            let density = (tags.len() << u16::BITS) / count.max(1);
-            matches.extend((tags.into_iter()).map(|tag| (tag, density, Reverse(batch_index))));
+            let tags = tags.map(|tag| u16::from_le_bytes(*tag)).enumerate();
+            matches.clear();
+            matches.extend(tags.filter(|(_, tag)| is_selected[usize::from(*tag)]));
+            visit(batch_index, count, &matches);
         }
-        matches.sort_unstable();
-        let list_batches = |tag| {
-            let matches = matches[matches.partition_point(|other| other.0 < tag)..].iter();
-            Vec::from_iter((matches.take_while(|other| other.0 == tag)).map(|other| other.2.0))
-        };
-        (keys.iter().map(|key| (*key, list_batches(get_tag(key))))).collect()
     }
 
-    /// Returns the uses of `keys`, or `None` if a batch is damaged or has moved. `read_ranges` returns
-    /// the concatenated ranges of the segment.
+    /// Returns for each of `keys` the batches that have its tag, the most probable one last: that in
+    /// which the keys' tags are densest.
+    fn list_candidates(&self, keys: &[TransferKey]) -> AHashMap<TransferKey, Vec<usize>> {
+        let mut all_matches = Vec::new();
+        self.visit_matches(keys.iter(), |batch_index, count, matches| {
+            let density = (matches.len() << u16::BITS) / count.max(1);
+            all_matches
+                .extend((matches.iter()).map(|(_, tag)| (*tag, density, Reverse(batch_index))));
+        });
+        all_matches.sort_unstable();
+        let list_batches = |tag| {
+            let matches = all_matches[all_matches.partition_point(|other| other.0 < tag)..].iter();
+            Vec::from_iter((matches.take_while(|other| other.0 == tag)).map(|other| other.2.0))
+        };
+        (keys
+            .iter()
+            .map(|key| (*key, list_batches(self.get_tag(key)))))
+        .collect()
+    }
+
+    /// Calls `visit` with each batch of `batch_indexes`. Returns `false` at one that is damaged or has moved.
+    fn visit_batches(
+        &self,
+        batch_indexes: &[usize],
+        read_ranges: &ReadRanges<'_>,
+        mut visit: impl FnMut(usize, &Batch),
+    ) -> Result<bool> {
+        for indexes in batch_indexes.chunks(MAX_BATCHES_PER_READ) {
+            let ranges = Vec::from_iter(indexes.iter().map(|index| self.batch_ranges[*index]));
+            let mut bytes = read_ranges(&ranges)?;
+            for (&index, (offset, end_offset)) in indexes.iter().zip(ranges) {
+                match Batch::decode_part(bytes.split_to((end_offset - offset) as usize)) {
+                    Ok(batch) if batch.get_digest() == self.keys.outline.get_digests()[index] => {
+                        visit(index, &batch)
+                    }
+                    _ => return Ok(false),
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the uses of `keys`, or `None` if a batch is damaged or has moved.
     pub(super) fn find_uses(
         &self,
         keys: &[TransferKey],
-        read_ranges: impl Fn(&[(u64, u64)]) -> Result<Bytes>,
+        read_ranges: &ReadRanges<'_>,
     ) -> Result<Option<Uses>> {
         let (outline, mut candidates) = (&self.keys.outline, self.list_candidates(keys));
         let (mut uses, mut is_read) = (Vec::new(), vec![false; self.batch_ranges.len()]);
@@ -128,27 +178,42 @@ impl Locator {
             let pop_unread = |batches: &mut Vec<usize>| {
                 std::iter::from_fn(|| batches.pop()).find(|index| !is_read[*index])
             };
-            let mut next_indexes = Vec::from_iter(candidates.values_mut().filter_map(pop_unread));
-            if next_indexes.is_empty() {
+            let mut indexes = Vec::from_iter(candidates.values_mut().filter_map(pop_unread));
+            if indexes.is_empty() {
                 return Ok(Some(uses));
             }
-            next_indexes.sort_unstable();
-            next_indexes.dedup();
-            for indexes in next_indexes.chunks(MAX_BATCHES_PER_READ) {
-                let ranges = Vec::from_iter(indexes.iter().map(|index| self.batch_ranges[*index]));
-                let mut bytes = read_ranges(&ranges)?;
-                for (&index, (offset, end_offset)) in indexes.iter().zip(ranges) {
-                    let batch = Batch::decode_part(bytes.split_to((end_offset - offset) as usize));
-                    let is_intact =
-                        |batch: &Batch| batch.get_digest() == outline.get_digests()[index];
-                    let Some(batch) = batch.ok().filter(is_intact) else {
-                        return Ok(None);
-                    };
-                    let is_selected = |key: &_| candidates.remove(key).is_some();
-                    uses.extend(outline.find_uses(index, &batch, is_selected));
-                    is_read[index] = true;
-                }
+            indexes.sort_unstable();
+            indexes.dedup();
+            let search_batch = |index: usize, batch: &Batch| {
+                uses.extend(
+                    outline.find_uses(index, batch, |key| candidates.remove(key).is_some()),
+                );
+                is_read[index] = true;
+            };
+            if !self.visit_batches(&indexes, read_ranges, search_batch)? {
+                return Ok(None);
             }
         }
+    }
+
+    /// Returns the applied copies of `bodies` in the batches that have several of them in a row. So
+    /// the keys that the block lacks cost no read, although most have a tag that it has.
+    pub(super) fn find_copies(
+        &self,
+        bodies: &BodyHashes,
+        read_ranges: &ReadRanges<'_>,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>> {
+        let (mut indexes, mut copies) = (Vec::new(), Vec::new());
+        self.visit_matches(bodies.keys(), |batch_index, _, matches| {
+            let is_adjacent =
+                |window: &[(usize, _)]| window[window.len() - 1].0 - window[0].0 < window.len();
+            indexes.extend(
+                (matches.windows(MIN_ADJACENT_COUNT).any(is_adjacent)).then_some(batch_index),
+            );
+        });
+        self.visit_batches(&indexes, read_ranges, |index, batch| {
+            copies.extend(self.keys.outline.find_copies(index, batch, bodies))
+        })?;
+        Ok(copies)
     }
 }

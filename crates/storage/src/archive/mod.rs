@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Hash, Slot, TransferKey};
+use delmora_types::{BodyHashes, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey};
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
@@ -152,11 +152,20 @@ impl Archive {
 
     /// Returns the uses of `keys` in `slot`, whose locator is `locator`.
     pub fn read_uses(&self, slot: Slot, locator: &Locator, keys: &[TransferKey]) -> Result<Uses> {
-        match locator.find_uses(keys, |ranges| self.read_ranges(slot, ranges))? {
+        match locator.find_uses(keys, &|ranges| self.read_batches(slot, ranges))? {
             Some(uses) => Ok(uses),
             // Either the block is damaged, which this read records, or a repair has moved it.
             None => Ok(locator::search_block(&self.read_block(slot)?, keys)),
         }
+    }
+
+    pub fn read_copies(
+        &self,
+        slot: Slot,
+        locator: &Locator,
+        bodies: &BodyHashes,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>> {
+        locator.find_copies(bodies, &|ranges| self.read_batches(slot, ranges))
     }
 
     /// Returns the chain hash of `slot`, unless that slot and the next one are both missing.

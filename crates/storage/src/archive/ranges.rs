@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use delmora_types::Slot;
 
+use super::layout::Version;
 use super::record::merge_ranges;
 use super::{Archive, Source};
 use crate::parallel::run_in_threads;
-use crate::{ReadRequest, Result};
+use crate::{OpenMode, ReadRequest, Result};
 
 /// Ranges that are at most this far apart share one read of a file, or of an object.
 const MAX_LOCAL_GAP_BYTES: u64 = 4 << 10;
@@ -19,6 +20,21 @@ impl Archive {
     /// holds `slot`. Bytes after its end are zeros.
     pub fn read_ranges(&self, slot: Slot, ranges: &[(u64, u64)]) -> Result<Bytes> {
         let source = self.read_slot(slot, |segment, _| Ok(Some(segment.source.clone())))?;
+        self.read_source(source, ranges)
+    }
+
+    /// Like [`Self::read_ranges`]. The caller has digests, which are bound to the chain, so a local
+    /// file's table is not read.
+    pub(super) fn read_batches(&self, slot: Slot, ranges: &[(u64, u64)]) -> Result<Bytes> {
+        let layout = &self.reader.layout;
+        let name = layout.format_name(Version::Two, layout.get_segment_number(slot));
+        match self.reader.directory.find_file(&name, OpenMode::Read)? {
+            Some(file) => self.read_source(Source::Local(file.into()), ranges),
+            None => self.read_ranges(slot, ranges),
+        }
+    }
+
+    fn read_source(&self, source: Source, ranges: &[(u64, u64)]) -> Result<Bytes> {
         let mut output_bytes = 0;
         let add_destination = |&(offset, end_offset): &(u64, u64)| {
             let start = output_bytes;

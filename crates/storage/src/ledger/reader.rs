@@ -7,7 +7,8 @@ use std::sync::Arc;
 use delmora_types::api::BlockSummary;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord, Slot, TransferKey,
+    BodyHashes, ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord,
+    ReceiptPaths, Slot, TransferKey,
 };
 
 use super::shared::Shared;
@@ -145,6 +146,17 @@ impl LedgerReader {
     /// only the batches that the slot's `locator` names for them.
     pub fn read_uses(&self, slot: Slot, locator: &Locator, keys: &[TransferKey]) -> Result<Uses> {
         self.0.archive.read_uses(slot, locator, keys)
+    }
+
+    /// Like [`Self::read_uses`], for the applied transfers with any of `bodies`. It finds only those in
+    /// a batch with several of them, and reads nothing for the others.
+    pub fn read_copies(
+        &self,
+        slot: Slot,
+        locator: &Locator,
+        bodies: &BodyHashes,
+    ) -> Result<Vec<(ReceiptPaths, TransferKey)>> {
+        self.0.archive.read_copies(slot, locator, bodies)
     }
 
     /// Returns `prefix`, followed by the encoding of the `CertifiedBlock` of `slot`. It verifies

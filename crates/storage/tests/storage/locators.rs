@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use delmora_storage::{DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem};
-use delmora_types::{FinalizedBlock, ReceiptBuilder, Slot, TransferKey};
+use delmora_types::{BodyHashes, FinalizedBlock, Hash, ReceiptBuilder, Slot, TransferKey};
 
 use crate::chain::build_body;
 use crate::cold_store::build_directory_config;
@@ -33,11 +33,10 @@ fn check_uses(reader: &LedgerReader, finalized: &FinalizedBlock, keys: &[Transfe
     }
 }
 
-#[test]
-fn a_receipt_reads_its_batch_and_not_its_block() {
+fn archive_large_block() -> (Fixture, MemoryFileSystem, Ledger) {
     let (mut fixture, disk) = (Fixture::new(), MemoryFileSystem::new(1));
     fixture.push_block((0..100_000).map(|id| build_body(0, id)).collect());
-    let (genesis, finalized) = (&fixture.genesis, &fixture.blocks[0]);
+    let genesis = &fixture.genesis;
     let public_key = genesis.get_validators()[0].public_key;
     let directory =
         DataDirectory::open_unlocked(disk.get_root(), &genesis.get_network_id(), &public_key);
@@ -46,6 +45,13 @@ fn a_receipt_reads_its_batch_and_not_its_block() {
             .unwrap();
     fixture.append_missing_blocks(&mut ledger);
     ledger.sync_archive().unwrap();
+    (fixture, disk, ledger)
+}
+
+#[test]
+fn a_receipt_reads_its_batch_and_not_its_block() {
+    let (fixture, disk, ledger) = archive_large_block();
+    let finalized = &fixture.blocks[0];
     let (reader, keys) = (ledger.get_reader(), list_keys(finalized));
     let block_bytes = finalized.block.get_byte_size() as u64;
 
@@ -59,6 +65,32 @@ fn a_receipt_reads_its_batch_and_not_its_block() {
             "{read_bytes} of {block_bytes} bytes were read"
         );
     }
+}
+
+#[test]
+fn copies_are_found_in_their_batches_and_other_keys_cost_no_read() {
+    let (fixture, disk, ledger) = archive_large_block();
+    let (reader, block) = (ledger.get_reader(), &fixture.blocks[0].block);
+    let (locator, keys) = (
+        reader.read_locator(Slot(1)).unwrap().unwrap(),
+        list_keys(&fixture.blocks[0]),
+    );
+    let bodies = keys.iter().copied().zip(block.iter_body_hashes().copied());
+    let mut bodies = BodyHashes::from_iter(bodies.skip(40_050).take(200));
+    bodies.insert(keys[40_060], Hash([0; 32]));
+    for id in 200_000..200_800_u128 {
+        let id = id.to_be_bytes();
+        bodies.insert(TransferKey { id, ..keys[0] }, Hash([0; 32]));
+    }
+    let start_bytes = disk.get_read_bytes();
+    let copies = reader.read_copies(Slot(1), &locator, &bodies).unwrap();
+    let batch_bytes = block.get_batches()[0].get_byte_size() as u64;
+    assert!(disk.get_read_bytes() - start_bytes < 4 * batch_bytes);
+
+    let builder = ReceiptBuilder::new(&fixture.blocks[0]);
+    let expected = (40_050..40_250).filter(|index| *index != 40_060);
+    let expected = expected.map(|index| (builder.build_paths(index).unwrap(), keys[index]));
+    assert!(copies.into_iter().eq(expected));
 }
 
 #[test]

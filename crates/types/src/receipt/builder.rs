@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use super::ReceiptPaths;
 use super::outline::BlockOutline;
 use crate::merkle::MerkleTree;
-use crate::{Block, FinalizedBlock, TransferRef};
+use crate::{Batch, Block, FinalizedBlock, Hash, TransferRef};
 
 /// Builds receipts for one block. The tree of a batch is hashed once, on first use.
 pub struct ReceiptBuilder {
@@ -36,11 +36,25 @@ impl ReceiptBuilder {
         }
     }
 
-    /// Returns the transfer at `index` of [`Block::iter_transfers`], if any.
-    pub fn get_transfer(&self, index: usize) -> Option<TransferRef<'_>> {
+    fn locate_transfer(&self, index: usize) -> Option<(&Batch, usize)> {
         let batch_index = self.batch_ends.partition_point(|end| *end <= index);
         let batch = self.block.get_batches().get(batch_index)?;
-        batch.get_transfer(index + batch.get_transfer_count() - self.batch_ends[batch_index])
+        Some((
+            batch,
+            index + batch.get_transfer_count() - self.batch_ends[batch_index],
+        ))
+    }
+
+    /// Returns the transfer at `index` of [`Block::iter_transfers`], if any.
+    pub fn get_transfer(&self, index: usize) -> Option<TransferRef<'_>> {
+        let (batch, position) = self.locate_transfer(index)?;
+        batch.get_transfer(position)
+    }
+
+    /// Returns SHA-256 of that transfer's body.
+    pub fn get_body_hash(&self, index: usize) -> Option<&Hash> {
+        let (batch, position) = self.locate_transfer(index)?;
+        batch.get_body_hashes().get(position)
     }
 
     /// Returns the paths of the transfer at `index` of [`Block::iter_transfers`], if any.

@@ -1,5 +1,6 @@
 //! What the receipts of a block need besides their own batches.
 
+use std::cell::OnceCell;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +12,12 @@ use crate::merkle::{MerkleTree, TreeKind, hash_batch_leaf};
 use crate::multiproof::PartialTree;
 use crate::outcomes::OutcomeTree;
 use crate::{
-    Batch, FinalizedBlock, Hash, OutcomeProof, SkippedTransfer, Transfer, TransferKey, codec,
+    Batch, FinalizedBlock, Hash, Outcome, OutcomeProof, SkippedTransfer, Transfer, TransferKey,
+    TransferRef, codec,
 };
+
+/// SHA-256 of one body for each key.
+pub type BodyHashes = ahash::AHashMap<TransferKey, Hash>;
 
 /// The digests and outcomes of a block's batches, with the Merkle trees over both.
 pub struct BlockOutline {
@@ -66,24 +71,48 @@ impl BlockOutline {
         batch: &Batch,
         mut is_selected: impl FnMut(&TransferKey) -> bool,
     ) -> Vec<(ReceiptPaths, Transfer)> {
+        self.select_transfers(batch_index, batch, |transfer, _, outcome| {
+            (outcome.uses_id() && is_selected(&transfer.get_key())).then(|| transfer.to_transfer())
+        })
+    }
+
+    /// Like [`Self::find_uses`], for the applied transfers that have one of `bodies`. It copies no transfer.
+    pub fn find_copies(
+        &self,
+        batch_index: usize,
+        batch: &Batch,
+        bodies: &BodyHashes,
+    ) -> Vec<(ReceiptPaths, TransferKey)> {
+        self.select_transfers(batch_index, batch, |transfer, body_hash, outcome| {
+            Some(transfer.get_key())
+                .filter(|key| outcome == Outcome::Applied && bodies.get(key) == Some(body_hash))
+        })
+    }
+
+    fn select_transfers<T>(
+        &self,
+        batch_index: usize,
+        batch: &Batch,
+        mut select: impl FnMut(TransferRef<'_>, &Hash, Outcome) -> Option<T>,
+    ) -> Vec<(ReceiptPaths, T)> {
         let outcomes = &self.outcome_tree.get_leaves()[batch_index];
-        let (leaf_indexes, transfers): (Vec<u32>, Vec<_>) = ((0..).zip(batch.iter()))
-            .filter(|(index, transfer)| {
-                outcomes.get_outcome(*index).uses_id() && is_selected(&transfer.get_key())
-            })
-            .unzip();
-        let mut paths = Vec::with_capacity(transfers.len());
-        if !transfers.is_empty() {
-            match batch.get_cached_tree() {
-                Some(tree) => self.append_paths(batch_index, batch, tree, leaf_indexes, &mut paths),
-                None => {
-                    let tree = batch.hash_tree();
-                    self.append_paths(batch_index, batch, &tree, leaf_indexes, &mut paths)
-                }
-            }
+        let (leaf_indexes, values): (Vec<u32>, Vec<_>) = ((0..)
+            .zip(batch.iter().zip(batch.get_body_hashes())))
+        .filter_map(|(index, (transfer, body_hash))| {
+            Some((
+                index,
+                select(transfer, body_hash, outcomes.get_outcome(index))?,
+            ))
+        })
+        .unzip();
+        let mut paths = Vec::with_capacity(values.len());
+        if !values.is_empty() {
+            let own_tree = OnceCell::new();
+            let tree = (batch.get_cached_tree())
+                .unwrap_or_else(|| own_tree.get_or_init(|| batch.hash_tree()));
+            self.append_paths(batch_index, batch, tree, leaf_indexes, &mut paths);
         }
-        let transfers = transfers.into_iter().map(|transfer| transfer.to_transfer());
-        paths.into_iter().zip(transfers).collect()
+        paths.into_iter().zip(values).collect()
     }
 
     /// Appends the paths of the ascending `leaf_indexes` of `batch`, which share their memory.
