@@ -69,7 +69,7 @@ impl DataStore {
     }
 
     /// As [`DataStore::store_proposed_block`], for a block that a quorum has signed. Its manifest is
-    /// fetched too, and no quota applies.
+    /// fetched too, no quota applies, and no signature is checked.
     pub fn store_certified_block(
         &mut self,
         context: &Context,
@@ -86,6 +86,9 @@ impl DataStore {
             );
             return false;
         };
+        if let Some(committee) = context.membership.find_scheduled(slot) {
+            self.pool.accept_certified_batches(manifest, committee);
+        }
         let quota_owner = manifest.get_header().proposer;
         self.store_block(
             context,

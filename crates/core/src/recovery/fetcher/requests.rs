@@ -122,8 +122,13 @@ fn advance_first_requests(context: &Context, store: &mut DataStore) {
         context.peers.get_honest_finalized(),
         context.get_timing().allowance_ms,
     );
-    if std::mem::replace(&mut store.fetcher.wait_inputs, inputs) == inputs {
+    let previous = std::mem::replace(&mut store.fetcher.wait_inputs, inputs);
+    if previous == inputs {
         return;
+    }
+    // Slots that were left to range sync may be open again (R6.4).
+    if inputs.0 < previous.0 {
+        store.fetcher.next_due_ms = 0;
     }
     let mut fetches = std::mem::take(&mut store.fetcher.fetches);
     for ((slot, item), fetch) in fetches.iter_mut().filter(|(_, fetch)| fetch.attempt == 0) {
@@ -147,10 +152,12 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
             context.committee.get_max_faults(),
             now_ms,
         );
+        // Peers no longer cache the items of earlier slots, and range sync fetches those whole.
+        let near_items = (get_last_distant_slot(context).next(), Item::Certificate)..;
         let mut selections = BTreeMap::new();
         let mut requests: BTreeMap<(ValidatorIndex, Slot), Vec<Item>> = BTreeMap::new();
         for (&(slot, item), fetch) in fetches
-            .iter_mut()
+            .range_mut(near_items.clone())
             .filter(|(_, fetch)| fetch.due_ms <= now_ms)
         {
             let (mut peers, is_source_asked) = match fetch.attempt {
@@ -208,8 +215,8 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
             }
         }
         store.fetcher.next_due_ms = fetches
-            .values()
-            .map(|fetch| fetch.due_ms)
+            .range(near_items)
+            .map(|(_, fetch)| fetch.due_ms)
             .min()
             .unwrap_or(u64::MAX);
         store.fetcher.fetches = fetches;

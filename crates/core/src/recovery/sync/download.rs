@@ -16,6 +16,8 @@ use crate::{Event, Message};
 const INITIAL_PIECE_COUNT: usize = 16;
 /// A reply beyond [`SyncReply::MAX_BYTES`] gets the time that this rate needs, on top of its timeout.
 const MIN_REPLY_BYTES_PER_MS: usize = 32_000;
+/// A request for the first piece is repeated early once this many later ones have been answered.
+const OVERTAKING_REPLY_COUNT: u32 = 8;
 
 /// The limits on the pieces that are requested or wait for their turn. One piece is always allowed.
 #[derive(Clone, Copy)]
@@ -65,6 +67,8 @@ struct SentRequest {
     attempt: u32,
     sent_ms: u64,
     expected_bytes: usize,
+    /// The replies to later requests.
+    overtaking_count: u32,
     /// Set at the timeout, when its piece goes to another peer. A late reply counts until then.
     retain_until_ms: Option<u64>,
 }
@@ -236,6 +240,9 @@ impl Download {
             return None;
         };
 
+        for earlier in (self.requests.values_mut()).filter(|other| other.sent_ms <= sent_ms) {
+            earlier.overtaking_count += 1;
+        }
         let latency_ms = now_ms - sent_ms;
         let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail");
         let max_bytes = SyncReply::get_max_bytes(context.get_parameters()) as u64;
@@ -271,12 +278,28 @@ impl Download {
         self.pieces[index].get_payload()
     }
 
+    /// Queues the pieces that `peer` was asked for again. Its replies still count.
+    pub fn record_link_reset(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        for (id, sent) in &mut self.requests {
+            if sent.peer == peer && sent.retain_until_ms.is_none() {
+                self.timeout_count += 1;
+                sent.retain_until_ms =
+                    Some(now_ms + timing::get_request_retention_ms(self.timeout_count));
+                self.sources.release_peer(peer, now_ms);
+                self.sources
+                    .record_failure(peer, Failure::Unreachable, now_ms);
+                Self::requeue_piece(&mut self.pieces, *id);
+            }
+        }
+    }
+
     /// Moves overdue requests to other peers, and fills the window with requests for `content`.
     pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox, content: SyncContent) {
         self.time_out_requests(context, outbox);
         let now_ms = context.now.monotonic_ms;
         let expected_bytes = (self.piece_bytes).unwrap_or(context.get_parameters().max_block_bytes);
         let piece_count = (self.limits.byte_count / expected_bytes).max(1);
+        let is_large = expected_bytes > SyncReply::MAX_BYTES;
         for index in 0..piece_count.min(self.window_piece_count) {
             let (last, attempt) = match self.pieces.get(index) {
                 Some(&Piece {
@@ -288,7 +311,7 @@ impl Download {
                 Some(_) => continue,
                 None => break,
             };
-            let Some(peer) = self.sources.acquire_peer(context, last, attempt) else {
+            let Some(peer) = self.sources.acquire_peer(context, last, attempt, is_large) else {
                 outbox
                     .timers
                     .advance_timer(Timer::Download, now_ms + timing::get_sync_backoff_ms(0));
@@ -310,6 +333,7 @@ impl Download {
                 attempt,
                 sent_ms: now_ms,
                 expected_bytes,
+                overtaking_count: 0,
                 retain_until_ms: None,
             };
             outbox.timers.advance_timer(
@@ -327,23 +351,44 @@ impl Download {
 
     fn time_out_requests(&mut self, context: &Context, outbox: &mut Outbox) {
         let now_ms = context.now.monotonic_ms;
+        let first_id = (self.pieces.front()).and_then(|piece| match piece.state {
+            PieceState::Requested { id } => Some(id),
+            _ => None,
+        });
         self.requests.retain(|id, sent| {
             if let Some(retain_until_ms) = sent.retain_until_ms {
                 return now_ms < retain_until_ms;
             }
             let deadline_ms = sent.get_deadline_ms(context, &self.sources);
             let is_connected = context.peers.get_status(sent.peer).is_some();
-            if now_ms < deadline_ms && is_connected {
-                outbox.timers.advance_timer(Timer::Download, deadline_ms);
+            // All later pieces wait for the first, and one slow peer would leave the link idle.
+            let is_overtaken =
+                first_id == Some(*id) && sent.overtaking_count >= OVERTAKING_REPLY_COUNT;
+            let repeat_ms = match is_overtaken {
+                true => deadline_ms.min(
+                    sent.sent_ms
+                        + timing::get_overtaken_timeout_ms(
+                            context.peers.get_round_trip_ms(sent.peer),
+                            self.sources.median_latency_ms,
+                        ),
+                ),
+                false => deadline_ms,
+            };
+            if now_ms < repeat_ms && is_connected {
+                outbox.timers.advance_timer(Timer::Download, repeat_ms);
                 return true;
             }
-            outbox.count_event(Event::SyncRequestTimedOut);
+            let is_early = now_ms < deadline_ms && is_connected;
+            outbox.count_event(match is_early {
+                true => Event::SyncRequestOvertaken,
+                false => Event::SyncRequestTimedOut,
+            });
             self.timeout_count += 1;
             sent.retain_until_ms =
                 Some(now_ms + timing::get_request_retention_ms(self.timeout_count));
             self.sources.release_peer(sent.peer, now_ms);
             let failure = if context.peers.is_responsive(sent.peer) {
-                let timeout_ms = deadline_ms - sent.sent_ms;
+                let timeout_ms = repeat_ms - sent.sent_ms;
                 self.sources.record_latency(sent.peer, timeout_ms, now_ms);
                 self.new_timeouts.push((sent.peer, timeout_ms));
                 Failure::NotSupplied

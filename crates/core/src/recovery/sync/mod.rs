@@ -26,19 +26,22 @@ pub use self::range_sync::get_max_range_sync_bytes;
 pub use self::reply::{History, build_sync_reply, get_default_serving_rate};
 use self::state_sync::StateSync;
 pub use self::state_sync::{get_anchored_state_slot, get_max_replayed_lag, restore_state};
-use crate::VerifiedState;
 use crate::context::Context;
 use crate::data::BlockStore;
 use crate::message::{SyncPayload, SyncReply};
 use crate::outbox::Outbox;
+use crate::{Event, VerifiedState};
 
 /// Not the window `W`: if that is small, a distant validator may never come within it.
 const MAX_READY_LAG_SLOTS: u64 = 64;
+/// Further behind `f + 1` peers, a validator verifies no batches.
+const MAX_VERIFYING_LAG_SLOTS: u64 = 2;
 
 pub(crate) struct Synchronizer {
     pub range_sync: RangeSync,
     state_sync: StateSync,
     pub gaps: Gaps,
+    is_lagging: bool,
 }
 
 impl Synchronizer {
@@ -52,6 +55,7 @@ impl Synchronizer {
             range_sync: RangeSync::new(context, create_seed()),
             state_sync: StateSync::new(create_seed()),
             gaps: Gaps::new(create_seed),
+            is_lagging: false,
         }
     }
 
@@ -62,10 +66,34 @@ impl Synchronizer {
                 > context.chain.get_finalized() + MAX_READY_LAG_SLOTS
     }
 
+    /// R13: returns whether to leave the verification of batches to the peers, which a certified block
+    /// does not need. If a quorum lacks this validator's votes, the chain stops and the lag ends.
+    pub fn update_lag(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
+        let (finalized, peers_finalized) = (
+            context.chain.get_finalized(),
+            context.peers.get_honest_finalized(),
+        );
+        if self.is_lagging {
+            // Statuses are older than certificates, so the ledger's queue shows the rest of the lag.
+            self.is_lagging =
+                peers_finalized > finalized || context.chain.delivered > finalized.next();
+        } else if peers_finalized > finalized + MAX_VERIFYING_LAG_SLOTS {
+            self.is_lagging = true;
+            outbox.count_event(Event::VerificationPaused);
+        }
+        self.is_lagging
+    }
+
+    /// Repeats the open requests to `peer`, which may be lost, without waiting for their timeouts.
+    pub fn record_link_reset(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        (self.iter_downloads()).for_each(|download| download.record_link_reset(peer, now_ms));
+    }
+
     /// Returns the blocks that `reply` supplies to range sync.
     pub fn handle_reply(
         &mut self,
         context: &Context,
+        blocks: &BlockStore,
         peer: ValidatorIndex,
         reply: SyncReply,
     ) -> Vec<CertifiedBlock> {
@@ -90,7 +118,7 @@ impl Synchronizer {
                 download.handle_reply(context, peer, reply);
                 Vec::new()
             }
-            None => self.range_sync.handle_reply(context, peer, reply),
+            None => self.range_sync.handle_reply(context, blocks, peer, reply),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 
 /// Slots this close to the peers' finalized slot are completed item by item while peers cache them.
 const NEAR_TIP_SLOTS: u64 = 4;
-/// Full blocks of this total size may be requested or held ahead of the ledger.
+/// Blocks of this total size may be requested or held ahead of the ledger.
 const WINDOW_BYTES: usize = 64_000_000;
 /// Large blocks take about five round trips each, and arrive out of order.
 const MIN_WINDOW_SLOTS: usize = 12;
@@ -29,21 +29,27 @@ pub fn get_max_range_sync_bytes(max_block_bytes: usize) -> usize {
     WINDOW_BYTES.max(MIN_WINDOW_SLOTS * max_block_bytes)
 }
 
-fn get_window_limits(context: &Context) -> WindowLimits {
-    let max_block_bytes = context.get_parameters().max_block_bytes;
-    let byte_count = get_max_range_sync_bytes(max_block_bytes);
+/// Returns the limits on further requests while `synced_bytes` await their delivery.
+fn get_window_limits(context: &Context, synced_bytes: usize) -> WindowLimits {
+    let parameters = context.get_parameters();
     WindowLimits {
-        piece_count: byte_count / max_block_bytes,
-        byte_count,
+        piece_count: parameters.window as usize,
+        byte_count: get_max_range_sync_bytes(parameters.max_block_bytes)
+            .saturating_sub(synced_bytes),
     }
 }
 
 fn is_needed(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {
-    let delivered = context.chain.delivered;
-    (delivered.next()..=delivered + get_window_limits(context).piece_count as u64).contains(&slot)
-        && slot <= context.chain.get_window_end()
+    (context.chain.delivered.next()..=context.chain.get_window_end()).contains(&slot)
         && !blocks.is_complete(slot)
         && !context.is_excluded()
+}
+
+/// Returns whether `slot` may be requested or kept. The next slot always has room for a full block.
+fn has_room(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {
+    slot == context.chain.delivered.next()
+        || get_window_limits(context, blocks.get_synced_bytes()).byte_count
+            >= 2 * context.get_parameters().max_block_bytes
 }
 
 pub(crate) struct RangeSync {
@@ -56,7 +62,7 @@ pub(crate) struct RangeSync {
 impl RangeSync {
     pub(super) fn new(context: &Context, seed: u64) -> Self {
         Self {
-            download: Download::new(seed, get_window_limits(context)),
+            download: Download::new(seed, get_window_limits(context, 0)),
             has_missed_tip: false,
         }
     }
@@ -78,13 +84,21 @@ impl RangeSync {
     pub(super) fn handle_reply(
         &mut self,
         context: &Context,
+        blocks: &BlockStore,
         peer: ValidatorIndex,
         reply: SyncReply,
     ) -> Vec<CertifiedBlock> {
-        match self.download.handle_reply(context, peer, reply) {
-            Some(SyncPayload::CertifiedBlocks(blocks)) => blocks.clone(),
-            _ => Vec::new(),
+        let mut received = match self.download.handle_reply(context, peer, reply) {
+            Some(SyncPayload::CertifiedBlocks(received)) => received.clone(),
+            _ => return Vec::new(),
+        };
+        // Blocks can be larger than those from which the number of requests was estimated.
+        let slot = received[0].certificate.slot;
+        if !has_room(context, blocks, slot) {
+            received.clear();
         }
+        self.download.retain_pieces(|other| other != slot);
+        received
     }
 
     /// Returns the last slot to fetch whole. It is requested once a peer reports it as finalized.
@@ -106,8 +120,12 @@ impl RangeSync {
         blocks: &BlockStore,
         outbox: &mut Outbox,
     ) {
-        let is_needed = |slot| is_needed(context, blocks, slot);
-        self.download.set_limits(get_window_limits(context));
+        let is_needed = |slot| is_needed(context, blocks, slot) && has_room(context, blocks, slot);
+        let mut limits = get_window_limits(context, blocks.get_synced_bytes());
+        // One block more than in `has_room`, so that varying sizes cause no discarded replies.
+        limits.byte_count =
+            (limits.byte_count).saturating_sub(3 * context.get_parameters().max_block_bytes);
+        self.download.set_limits(limits);
         self.download.retain_pieces(is_needed);
         let last = self.select_last_slot(context);
         for slot in

@@ -108,7 +108,10 @@ impl Sources {
         context: &Context,
         slot: Slot,
         attempt: u32,
+        is_reply_large: bool,
     ) -> Option<ValidatorIndex> {
+        // Otherwise each untried peer would seem faster than all that have sent a large reply.
+        let transfer_ms = u64::from(is_reply_large) * self.median_latency_ms;
         let now_ms = context.now.monotonic_ms;
         self.sources.retain(|_, source| {
             source.request_count > 0
@@ -137,10 +140,11 @@ impl Sources {
             });
             let latency_ms = source.latency_ms.unwrap_or_else(|| {
                 let failed_count = failed_counts.get(&context.membership.get_location(peer).0);
-                timing::estimate_first_reply_ms(
-                    context.peers.get_round_trip_ms(peer),
-                    *failed_count.unwrap_or(&0),
-                )
+                transfer_ms
+                    + timing::estimate_first_reply_ms(
+                        context.peers.get_round_trip_ms(peer),
+                        *failed_count.unwrap_or(&0),
+                    )
             });
             // Validators with equal measurements must not all choose the same peers.
             let weight = 1_024 + (self.seed.wrapping_mul(2 * u64::from(peer.0) + 1) >> 56);

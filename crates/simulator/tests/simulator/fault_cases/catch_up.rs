@@ -3,14 +3,14 @@
 use clap::Parser;
 use delmora_core::Event;
 use delmora_simulator::{
-    Crash, Fault, LinkEffect, Scenario, SyncBenchmarkOptions, ValidatorSet, Verdict,
-    run_sync_benchmark,
+    Crash, Fault, LinkEffect, MessageClass, Scenario, Selector, Simulation, SyncBenchmarkOptions,
+    ValidatorSet, Verdict, run_sync_benchmark,
 };
 use delmora_types::ValidatorIndex;
 
 use crate::support::{
-    SLOT_MS, Steps, create_overloaded_scenario, create_scenario, start_default_network,
-    start_network,
+    SLOT_MS, Steps, create_overloaded_scenario, create_scenario, drop_selected,
+    start_default_network, start_network,
 };
 
 #[test]
@@ -176,4 +176,90 @@ fn distant_validator_becomes_ready_despite_a_small_window() -> Verdict {
     })?;
     assert!(simulation.get_lowest_finalized(laggard.into()) + 4 < simulation.get_tip());
     simulation.require_full_recovery()
+}
+
+/// Like a frozen process, the laggard finds the proposals and certificates of a whole window, and no batch.
+#[test]
+fn a_laggard_requests_no_batches_that_peers_have_only_archived() -> Verdict {
+    let mut scenario = Scenario::new_reference(1, 10);
+    scenario.bank_load.as_mut().unwrap().transfers_per_second = 1_000.0;
+    let mut simulation = start_network(scenario, 4_000)?;
+    let (all, laggard) = (simulation.get_all(), ValidatorIndex(0));
+    let loss = drop_selected(all, laggard.into(), Selector::new(&[MessageClass::Data]));
+    let loss = simulation.start_fault(loss)?;
+    simulation.run_with_fault(Fault::Pause(laggard.into()), 15_000)?;
+    simulation.end_fault(loss)?;
+    simulation.wait_for_catch_up(laggard.into(), 2_000)?;
+    let request_count = simulation.get_own_event_count(laggard, Event::BatchRequested);
+    assert!(request_count < Some(200), "{request_count:?} requests");
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn a_link_reset_repeats_the_open_sync_requests_at_once() -> Verdict {
+    let mut simulation = start_default_network()?;
+    let (all, laggard) = (simulation.get_all(), ValidatorIndex(0));
+    simulation.run_with_fault(
+        Fault::Partition(laggard.into(), LinkEffect::Disconnect),
+        10_000,
+    )?;
+    let count_events =
+        |simulation: &Simulation, event| simulation.get_own_event_count(laggard, event);
+    simulation.run_until("the laggard has received a block", 2_000, |simulation| {
+        count_events(simulation, Event::BlockSynced) > Some(0)
+    })?;
+    let loss = Fault::Link {
+        from: laggard.into(),
+        to: all,
+        effect: LinkEffect::Drop,
+    };
+    simulation.run_with_fault(loss, 200)?;
+    simulation.wait_for_catch_up(laggard.into(), 2_000)?;
+    assert_eq!(
+        count_events(&simulation, Event::SyncRequestTimedOut),
+        Some(0)
+    );
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn blocks_far_below_their_size_limit_are_fetched_as_fast_as_with_a_low_limit() -> Verdict {
+    let measure_ms = |max_block_bytes: usize| {
+        let arguments = format!(
+            "bench-sync --validators 16 --rate 200 --outage-s 60 --region 3 --wiped-count 0 \
+             --max-block-bytes {max_block_bytes}"
+        );
+        let options = SyncBenchmarkOptions::parse_from(arguments.split(' '));
+        run_sync_benchmark(&options).map(|report| report.at_tip_ms)
+    };
+    let (low_limit_ms, high_limit_ms) = (measure_ms(2_000_000)?, measure_ms(32_000_000)?);
+    assert!(
+        4 * high_limit_ms <= 5 * low_limit_ms,
+        "{high_limit_ms} ms against {low_limit_ms} ms"
+    );
+    Ok(())
+}
+
+/// The slow validator can execute the load, or verify it, but not both.
+#[test]
+fn a_slow_validator_stays_near_the_tip_without_verifying_or_downloading_blocks() -> Verdict {
+    let (mut scenario, slow) = (Scenario::new_reference(1, 7), ValidatorIndex(3));
+    (scenario.cpu_cost_factor, scenario.slow_validators) = (40, slow.into());
+    let load = scenario.bank_load.as_mut().unwrap();
+    (load.transfers_per_second, load.failing_validators) = (2_000.0, slow.into());
+    let mut simulation = start_network(scenario, 4_000)?;
+    for _ in 0..20 {
+        simulation.run_for(1_000)?;
+        let (finalized, tip) = (
+            simulation.get_lowest_finalized(slow.into()),
+            simulation.get_tip(),
+        );
+        assert!(finalized + 10 >= tip, "slot {finalized} of {tip}");
+    }
+    assert!(simulation.get_own_event_count(slow, Event::VerificationPaused) > Some(0));
+    assert_eq!(
+        simulation.get_own_event_count(slow, Event::BlockSynced),
+        Some(0)
+    );
+    Ok(())
 }
