@@ -22,7 +22,7 @@ from .encodings import (
 )
 from .execution import compute_committed_chain_hash
 from .identity import DEFAULT_QUOTA
-from .settlement import compute_initial_settlement_hash
+from .settlement import compute_initial_settlement_hash, encode_le
 
 PARAMETERS = struct.Struct(">QQQQIQ")
 PARAMETER_NAMES = (
@@ -33,6 +33,18 @@ PARAMETER_NAMES = (
     "backup_views",
     "deduplication_window_ms",
 )
+
+
+def encode_directory_entry(member: Json) -> bytes:
+    if not (entry := member.get("directory")):
+        return b""
+    data: bytes = member["id"].to_bytes(4) + encode_le(len(entry["agent_ids"]), 4)
+    for agent_id in entry["agent_ids"]:
+        data += encode_le(len(agent_id.encode()), 4) + agent_id.encode()
+    data += encode_le(len(entry["keys"]), 4)
+    for key in entry["keys"]:
+        data += bytes.fromhex(key["encryption_key"]) + encode_le(key["first_time_ms"])
+    return data
 
 
 def encode_network_fields(document: Json) -> bytes:
@@ -48,6 +60,8 @@ def encode_network_fields(document: Json) -> bytes:
     data += len(document["members"]).to_bytes(4)
     for member in document["members"]:
         data += member["id"].to_bytes(4) + bytes.fromhex(member["public_key"])
+    if entries := b"".join(map(encode_directory_entry, document["members"])):
+        data += compute_hash(encode_text("delmora/v4/directory", 1) + entries)
     return data
 
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use delmora_types::TransferRef;
+pub use delmora_types::currency::format_amount;
 use delmora_types::currency::get_decimal_count;
 
 /// The decimal separator that a file uses.
@@ -112,20 +113,6 @@ fn split_number(text: &str, decimal_separator: char) -> Option<(String, &str)> {
         && groups[1..].iter().all(|group| group.len() == 3);
     let digits = groups.concat();
     (is_grouped && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some((digits, fraction))
-}
-
-/// Formats minor units as a decimal number with `decimal_count` decimals and no grouping.
-pub fn format_amount(amount_minor: i128, decimal_count: usize) -> String {
-    let sign = if amount_minor < 0 { "-" } else { "" };
-    let mut digits = format!(
-        "{:0>width$}",
-        amount_minor.unsigned_abs(),
-        width = decimal_count + 1
-    );
-    if decimal_count > 0 {
-        digits.insert(digits.len() - decimal_count, '.');
-    }
-    format!("{sign}{digits}")
 }
 
 /// Formats an amount for messages, such as `EUR 12.50`.

@@ -1,11 +1,10 @@
-//! The id that a reference names, and the references that are refused (F1).
-//!
-//! The derivation is a stored format: changing it would pay old references again.
+//! The references that are refused (F1).
 
-use delmora_types::Hash;
+pub(crate) use delmora_client::reference::{
+    build_uuid, derive_reference_id, is_integer, normalize_text,
+};
 use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory};
 use icu_properties::{CodePointMapData, CodePointSetData};
-use unicode_normalization::UnicodeNormalization;
 use uuid::Uuid;
 
 /// Characters without a glyph that Unicode classifies as symbols.
@@ -128,41 +127,6 @@ pub(crate) fn check_characters(text: &str) -> Result<(), ReferenceError> {
         }),
         None => Ok(()),
     }
-}
-
-/// Returns the id of `text` without any check.
-pub(crate) fn derive_reference_id(text: &str) -> [u8; 16] {
-    let text = text.trim();
-    if let Ok(uuid) = Uuid::try_parse(text) {
-        return uuid.into_bytes();
-    }
-    build_uuid(&Hash::compute_in_domain(
-        "delmora/v1/reference-id",
-        &[normalize_text(text).as_bytes()],
-    ))
-}
-
-pub(crate) fn build_uuid(hash: &Hash) -> [u8; 16] {
-    uuid::Builder::from_custom_bytes(std::array::from_fn(|index| hash.0[index]))
-        .into_uuid()
-        .into_bytes()
-}
-
-/// Removes the differences that saving can introduce: spacing, Unicode composition and leading zeros.
-pub(crate) fn normalize_text(text: &str) -> String {
-    if is_integer(text) {
-        return format!("{:0>1}", text.trim_start_matches('0'));
-    }
-    let text = text.split_whitespace().collect::<Vec<_>>().join(" ");
-    if text.is_ascii() {
-        text
-    } else {
-        text.nfc().collect()
-    }
-}
-
-pub(crate) fn is_integer(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 pub(crate) fn has_leading_zeros(text: &str) -> bool {

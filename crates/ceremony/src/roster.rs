@@ -65,11 +65,7 @@ impl Roster {
             .collect();
         let member_entries: Vec<_> = file.members.iter().map(|entry| &entry.content).collect();
         let members: Vec<_> = (member_entries.iter())
-            .map(|entry| MemberInfo {
-                id: entry.id,
-                public_key: entry.public_key,
-                is_suspended: false,
-            })
+            .map(|entry| MemberInfo::new(entry.id, entry.public_key))
             .collect();
         let identities: Vec<_> = validators
             .iter()

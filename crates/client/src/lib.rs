@@ -53,6 +53,7 @@ mod payments;
 mod pool;
 mod proof_store;
 mod proof_verifier;
+pub mod reference;
 mod request_body;
 mod resolution;
 mod result_verifier;

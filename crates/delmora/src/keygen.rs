@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use delmora_ceremony::{Exchange, register_member, register_validator};
+use delmora_types::directory::{DECRYPTION_KEY_FILE, DecryptionKey};
 use delmora_types::settlement::{AGENT_KEY_FILE, create_agent_key};
 use delmora_types::{MemberId, print_line};
 
@@ -44,6 +45,12 @@ enum Role {
         #[arg(long, default_value = AGENT_KEY_FILE)]
         key_file: PathBuf,
     },
+    /// Creates a gateway's key for the details of payments. It has no entry: pass the printed key to --directory-entry.
+    Encryption {
+        /// The secret file to create. It must not exist.
+        #[arg(long, default_value = DECRYPTION_KEY_FILE)]
+        key_file: PathBuf,
+    },
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -56,6 +63,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         } => register_validator(&exchange, &key_file, &region, &address)?,
         Role::Member { id, key_file } => register_member(&exchange, &key_file, MemberId(id))?,
         Role::Agent { key_file } => create_agent_key(&key_file)?.get_public_key(),
+        Role::Encryption { key_file } => {
+            let key = DecryptionKey::generate();
+            key.save(&key_file)?;
+            print_line!("encryption_key {}", key.compute_encryption_key());
+            return Ok(());
+        }
     };
     print_line!("public_key {public_key}");
     Ok(())

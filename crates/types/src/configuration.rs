@@ -1,12 +1,14 @@
 //! The configuration of a slot: protocol version, parameters, validators and members.
 
 use std::collections::HashSet;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::coin::CoinKeys;
+use crate::directory::{DirectoryEntry, check_distinct_agent_ids, compute_directory_hash};
 use crate::error::ensure;
 use crate::parameters::check_range;
 use crate::search::find_sorted_index;
@@ -50,17 +52,7 @@ pub struct ValidatorInfo {
 }
 
 /// A member bank's public data.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MemberInfo {
     /// Identifier used in transfers.
@@ -70,6 +62,45 @@ pub struct MemberInfo {
     /// A suspended member can receive transfers, but not send them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_suspended: bool,
+    /// From protocol version 4 on, what other members' gateways need to pay it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<DirectoryEntry>)]
+    pub directory: Option<Arc<DirectoryEntry>>,
+}
+
+impl MemberInfo {
+    /// Returns an active member without a directory entry.
+    pub fn new(id: MemberId, public_key: PublicKey) -> Self {
+        Self {
+            id,
+            public_key,
+            is_suspended: false,
+            directory: None,
+        }
+    }
+}
+
+/// One byte holds `is_suspended` and whether an entry follows, which keeps the encoding of protocol version 3.
+impl BorshSerialize for MemberInfo {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.is_suspended) | u8::from(self.directory.is_some()) << 1;
+        BorshSerialize::serialize(&(self.id, self.public_key, flags), writer)?;
+        (self.directory.iter()).try_for_each(|entry| BorshSerialize::serialize(entry, writer))
+    }
+}
+
+impl BorshDeserialize for MemberInfo {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, public_key, flags): (_, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        check_range("member flags", flags.into(), 0..=3)?;
+        let directory = (flags & 2 != 0).then(|| Arc::deserialize_reader(reader));
+        Ok(Self {
+            id,
+            public_key,
+            is_suspended: flags & 1 != 0,
+            directory: directory.transpose()?,
+        })
+    }
 }
 
 /// The unvalidated fields of a [`Configuration`].
@@ -195,6 +226,15 @@ impl Configuration {
             "version",
             "settlement needs version 4, found version {protocol_version}"
         );
+        for entry in members.iter().flat_map(|member| &member.directory) {
+            ensure!(
+                rules.has_permanent_ids(),
+                "version",
+                "a directory needs version 4, found version {protocol_version}"
+            );
+            entry.validate_contents()?;
+        }
+        check_distinct_agent_ids(&members)?;
         let mut identities = Vec::with_capacity(validators.len());
         for (expected_index, info) in validators.iter().enumerate() {
             ensure!(
@@ -307,11 +347,17 @@ impl Configuration {
         Some(&self.get_members()[self.find_member_index(id)?])
     }
 
+    /// Returns whether `member` has the same key and suspension in `other`.
+    pub fn has_same_signer(&self, member: MemberId, other: &Self) -> bool {
+        let get_signer = |info: &MemberInfo| (info.public_key, info.is_suspended);
+        self.find_member(member).map(get_signer) == other.find_member(member).map(get_signer)
+    }
+
     /// S2: returns whether `transfer` is valid under this configuration, given that it is valid under `verified`.
     pub fn accepts_transfer(&self, transfer: TransferRef<'_>, verified: &Self) -> bool {
         let debtor = transfer.get_debtor_member();
         self.get_number() == verified.get_number()
-            || (self.find_member(debtor) == verified.find_member(debtor)
+            || (self.has_same_signer(debtor, verified)
                 && self.can_decode(transfer)
                 && self.find_member(transfer.get_creditor_member()).is_some())
     }
@@ -483,5 +529,10 @@ fn encode_contents(
         bytes.extend(member.id.0.to_be_bytes());
         bytes.extend(member.public_key.0);
     }
+    bytes.extend(
+        compute_directory_hash(members)
+            .into_iter()
+            .flat_map(|hash| hash.0),
+    );
     bytes
 }

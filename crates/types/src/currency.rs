@@ -23,6 +23,20 @@ pub fn get_decimal_count(code: &str) -> Option<usize> {
     Currency::from_code(code)?.exponent().map(usize::from)
 }
 
+/// Formats minor units as a decimal number with `decimal_count` decimals and no grouping.
+pub fn format_amount(amount_minor: i128, decimal_count: usize) -> String {
+    let sign = if amount_minor < 0 { "-" } else { "" };
+    let mut digits = format!(
+        "{:0>width$}",
+        amount_minor.unsigned_abs(),
+        width = decimal_count + 1
+    );
+    if decimal_count > 0 {
+        digits.insert(digits.len() - decimal_count, '.');
+    }
+    format!("{sign}{digits}")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

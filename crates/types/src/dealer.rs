@@ -128,11 +128,7 @@ pub fn deal_network(
             SecretKey::from_seed(derive_seed("member", id)),
         );
         (
-            MemberInfo {
-                id,
-                public_key: secret_key.get_public_key(),
-                is_suspended: false,
-            },
+            MemberInfo::new(id, secret_key.get_public_key()),
             MemberKey { id, secret_key },
         )
     };

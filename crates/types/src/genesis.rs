@@ -5,6 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::directory::DirectoryEntry;
 use crate::error::ensure;
 use crate::file::{FileMode, create_json, load_json};
 use crate::{
@@ -64,6 +65,15 @@ impl Genesis {
             ..self.clone().into()
         }
         .build_genesis()
+    }
+
+    /// Returns the genesis of another network, whose first members have the directory `entries`.
+    pub fn with_directory(&self, entries: &[DirectoryEntry]) -> Result<Self> {
+        let mut document = Document::from(self.clone());
+        for (member, entry) in document.members.iter_mut().zip(entries) {
+            member.directory = Some(entry.clone().into());
+        }
+        document.build_genesis()
     }
 
     /// Reads and validates a genesis file.

@@ -22,6 +22,7 @@ mod coverage;
 pub mod currency;
 pub mod dealer;
 mod deduplication;
+pub mod directory;
 pub mod ed25519;
 mod error;
 pub mod file;

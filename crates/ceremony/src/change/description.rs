@@ -95,6 +95,11 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
         Operation::SetSettlementAgent { public_key } => format!(
             "Make the holder of key {public_key} the only settlement agent. It sets every member's net debit caps, and closes and settles cycles."
         ),
+        Operation::SetDirectoryEntry { id, encryption_key, agent_ids } => format!(
+            "Give {} exactly the BICs and clearing ids [{}]. It receives the payments that name them, and the holder of encryption key {encryption_key} reads their details.",
+            describe_member(*id, baseline),
+            agent_ids.join(", ").escape_default()
+        ),
         Operation::SetCapEnforcement { is_enforced: true } => {
             "Enforce net debit caps. Every payment over its debtor's cap, or in a currency without caps, is refused.".to_owned()
         }

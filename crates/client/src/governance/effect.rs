@@ -43,6 +43,17 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
         } => configuration
             .find_validator(*index)
             .is_none_or(|validator| validator.region == *region && validator.address == *address),
+        Operation::SetDirectoryEntry {
+            id,
+            encryption_key,
+            agent_ids,
+        } => (configuration
+            .find_member(*id)
+            .and_then(|member| member.directory.as_ref()))
+        .is_some_and(|entry| {
+            entry.agent_ids == *agent_ids
+                && entry.keys.last().map(|key| key.encryption_key) == Some(*encryption_key)
+        }),
         // None is part of a configuration.
         Operation::CancelValidatorChange
         | Operation::RequireFaultMargin { .. }
@@ -69,6 +80,7 @@ fn is_overridden(operation: &Operation, later: &Operation) -> bool {
     use Operation::*;
     match (operation, later) {
         (AddMember { id, .. } | SetMemberKey { id, .. }, SetMemberKey { id: later_id, .. })
+        | (SetDirectoryEntry { id, .. }, SetDirectoryEntry { id: later_id, .. })
         | (SuspendMember { id }, ResumeMember { id: later_id })
         | (ResumeMember { id }, SuspendMember { id: later_id }) => id == later_id,
         (
@@ -103,6 +115,7 @@ pub(super) fn count_proved_changes(configurations: &[Configuration]) -> u64 {
         let has_member_change = next.get_members().iter().any(|member| {
             previous.find_member(member.id).is_none_or(|known| {
                 known.public_key != member.public_key
+                    || known.directory != member.directory
                     || (known.is_suspended && !member.is_suspended)
             })
         });

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::directory::normalize_agent_id;
 use delmora_types::governance::{Change, Operation};
 use delmora_types::settlement::CycleSchedule;
 use delmora_types::{Configuration, MemberId, PublicKey, ValidatorIndex, print_line};
@@ -50,6 +51,10 @@ struct Operations {
     /// Lets suspended members send again.
     #[arg(long, value_name = "ID", num_args = 1..)]
     resume_member: Vec<u32>,
+    /// Sets a member's BICs and clearing ids (SYSTEM:MEMBER), and its key of `delmora keygen encryption`.
+    /// It needs protocol version 4 in force.
+    #[arg(long, value_name = "ID,ENCRYPTION_KEY,AGENT_ID...", num_args = 1.., value_parser = parse_directory_entry)]
+    directory_entry: Vec<Operation>,
     /// Adds validators, from their entries of `delmora keygen validator`.
     #[arg(long, value_name = "ENTRY", num_args = 1..)]
     add_validator: Vec<PathBuf>,
@@ -97,6 +102,17 @@ fn parse_move(text: &str) -> Result<Operation> {
         index: ValidatorIndex(index.parse()?),
         region: region.into(),
         address: address.into(),
+    })
+}
+
+fn parse_directory_entry(text: &str) -> Result<Operation> {
+    let mut fields = text.split(',');
+    let (id, key) = (fields.next().zip(fields.next()))
+        .context("expected ID,ENCRYPTION_KEY and then each BIC or clearing id after a comma")?;
+    Ok(Operation::SetDirectoryEntry {
+        id: MemberId(id.parse().context("ID is not a member's number")?),
+        encryption_key: key.parse().context("ENCRYPTION_KEY is not 64 hex digits")?,
+        agent_ids: fields.map(normalize_agent_id).collect(),
     })
 }
 
@@ -163,6 +179,7 @@ impl Operations {
                 index: ValidatorIndex(index),
             }
         }));
+        operations.extend(self.directory_entry);
         operations.extend(self.move_validator);
         operations.extend(
             self.cancel_validator_change

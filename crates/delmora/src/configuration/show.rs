@@ -162,6 +162,15 @@ fn describe_configuration(configuration: &Configuration) -> Vec<String> {
             "member {}: key {}{state}",
             info.id, info.public_key
         ));
+        if let Some(entry) = &info.directory {
+            let keys = entry.keys.iter().map(|key| key.encryption_key.to_string());
+            lines.push(format!(
+                "directory of member {}: agent ids [{}]; encryption keys [{}]",
+                info.id,
+                entry.agent_ids.join(", "),
+                Vec::from_iter(keys).join(", ")
+            ));
+        }
     }
     lines
 }

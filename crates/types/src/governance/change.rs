@@ -1,11 +1,13 @@
 //! What operators approve (G1).
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::Participant;
+use crate::directory::{EncryptionKey, check_distinct_agent_ids};
 use crate::error::ensure;
 use crate::parameters::{MAX_JSON_INTEGER, check_range};
 use crate::settlement::CycleSchedule;
@@ -92,6 +94,13 @@ pub enum Operation {
     /// From protocol version 4 on, takes each slot's first leader from the first of `regions` that
     /// has a validator who led none of the last `f` slots (S6). An empty list restores the measured ranking (S9).
     SetLeaderRegions { regions: Vec<String> },
+    /// From protocol version 4 on, replaces the BICs and clearing ids of member `id`, and appends
+    /// `encryption_key` to its keys unless it is the latest.
+    SetDirectoryEntry {
+        id: MemberId,
+        encryption_key: EncryptionKey,
+        agent_ids: Vec<String>,
+    },
 }
 
 impl Operation {
@@ -111,6 +120,15 @@ impl Operation {
             || matches!(
                 self,
                 Self::SetIdLimits { .. } | Self::SetLeaderRegions { .. }
+            )
+    }
+
+    /// Returns whether release 0.4.0 cannot decode it.
+    pub(super) fn needs_version_4(&self) -> bool {
+        self.is_state_operation()
+            || matches!(
+                self,
+                Self::RequireFaultMargin { .. } | Self::SetDirectoryEntry { .. }
             )
     }
 
@@ -233,10 +251,11 @@ impl Change {
         build_signed_message("delmora/v2/approval", &[&self.compute_hash(network_id).0])
     }
 
-    /// Applies the operations to `contents`. `assign_index` returns the index of an added key.
+    /// Applies the operations to `contents` in a block stamped `timestamp_ms`. `assign_index` returns the index of an added key.
     pub(super) fn compute_effect(
         &self,
         mut contents: ConfigurationContents,
+        timestamp_ms: u64,
         mut assign_index: impl FnMut(&PublicKey) -> Result<ValidatorIndex>,
     ) -> Result<Effect> {
         ensure!(
@@ -258,14 +277,7 @@ impl Change {
                             format_args!("member {id} exists"),
                         ));
                     };
-                    members.insert(
-                        position,
-                        MemberInfo {
-                            id,
-                            public_key,
-                            is_suspended: false,
-                        },
-                    );
+                    members.insert(position, MemberInfo::new(id, public_key));
                 }
                 Operation::SuspendMember { id } => find_member(members, id)?.is_suspended = true,
                 Operation::ResumeMember { id } => find_member(members, id)?.is_suspended = false,
@@ -322,6 +334,24 @@ impl Change {
                         );
                     }
                 }
+                Operation::SetDirectoryEntry {
+                    id,
+                    encryption_key,
+                    agent_ids,
+                } => {
+                    // Gateways learn of the key after one window, and have a second one before they use it.
+                    let Parameters {
+                        window,
+                        slot_interval_ms,
+                        ..
+                    } = contents.parameters;
+                    let first_time_ms =
+                        timestamp_ms.saturating_add(2 * (window + 1) * slot_interval_ms);
+                    let entry =
+                        Arc::make_mut(find_member(members, id)?.directory.get_or_insert_default());
+                    entry.update_contents(agent_ids, encryption_key, first_time_ms);
+                    entry.validate_contents()?;
+                }
                 Operation::SetSettlementAgent { public_key } => public_key.validate_point()?,
                 Operation::SetCycleSchedule { schedule } => {
                     (schedule.iter()).try_for_each(CycleSchedule::validate_ranges)?
@@ -359,6 +389,7 @@ impl Change {
             }
         }
         contents.parameters.validate_ranges()?;
+        check_distinct_agent_ids(&contents.members)?;
         let mut participants: Vec<_> = contents.validators.iter().map(Participant::from).collect();
         let changes_validators = !added.is_empty() || !removed.is_empty();
         participants.append(&mut added);

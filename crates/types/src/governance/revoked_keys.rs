@@ -75,6 +75,7 @@ mod tests {
             id: MemberId(0),
             public_key: PublicKey(Hash::compute(&[&number.to_be_bytes()]).0),
             is_suspended: false,
+            directory: None,
         }]
     }
 

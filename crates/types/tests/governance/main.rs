@@ -4,6 +4,7 @@ mod chain;
 mod changes;
 #[path = "../common/mod.rs"]
 mod common;
+mod directory;
 mod key_generation;
 mod privacy;
 mod statement_limit;

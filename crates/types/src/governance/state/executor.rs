@@ -142,11 +142,9 @@ impl<'a> Executor<'a> {
         );
         // Release 0.4.0 cannot decode such a record, so it must not count among the approval checks.
         ensure!(
-            rules.has_permanent_ids()
-                || (change.iter_state_operations().next().is_none()
-                    && change.get_fault_margin().is_none()),
+            rules.has_permanent_ids() || !change.operations.iter().any(Operation::needs_version_4),
             "operations",
-            "limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
+            "directory entries, limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
@@ -193,7 +191,7 @@ impl<'a> Executor<'a> {
         let Effect {
             contents,
             participants,
-        } = change.compute_effect(self.contents.clone(), assign_index)?;
+        } = change.compute_effect(self.contents.clone(), self.timestamp_ms, assign_index)?;
         rules.check_block_limit(&contents.parameters)?;
         if rules.has_revoked_keys() {
             self.state.revoked_keys = (self.state.revoked_keys)
