@@ -176,6 +176,22 @@ def test_promises_hold_across_the_switch_to_version_4(devnet: Devnet, tmp_path: 
     assert verdict.returncode == 0
 
 
+def test_promises_hold_with_a_directory_and_across_its_change(devnet: Devnet, tmp_path: Path) -> None:
+    devnet.start_network(20_000, "--gateways", 1)
+    record = tmp_path / "record"
+    recorder = devnet.start_process(*CHECKER, "record", record, "--network", devnet.directory, "--rate", 30)
+    entries = [f"{member},{'09' * 32},BANKZZ0{member},USABA:{member}" for member in (0, 1)]
+    devnet.apply_change(tmp_path / "directory.json", "--directory-entry", *entries)
+    devnet.wait_for_slots(20)
+
+    recorder.terminate()
+    assert recorder.wait() == 0
+    assert run_checker("audit", record, "--network", devnet.directory).returncode == 0
+    verdict = run_checker("verify", record, "--lost-disks", "none")
+    print(verdict.stdout)
+    assert verdict.returncode == 0
+
+
 def test_disk_reader_follows_staged_batches(devnet: Devnet, tmp_path: Path) -> None:
     """One origin with 4,000-byte transfers seals batch groups above the staging threshold of 64 KiB."""
     devnet.start_network()

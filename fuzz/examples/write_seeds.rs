@@ -192,6 +192,18 @@ fn main() {
         "payments",
         br#"{"creditor_member": 1, "amount_minor": "5", "currency": "JPY", "expires_at_ms": 9}"#,
     );
+    for xml in [
+        include_str!("../../examples/gateway/pacs.008.xml"),
+        include_str!("../../crates/iso20022/tests/samples/detailed.pacs.008.xml"),
+        include_str!("../../crates/iso20022/tests/samples/pacs.004.xml"),
+    ] {
+        let document = delmora_iso20022::Document::parse_bytes(xml.as_bytes()).unwrap();
+        write_seed("iso20022", xml.as_bytes());
+        write_seed(
+            "iso20022",
+            &delmora_iso20022::encode_document(&document, &[], 4_096).unwrap(),
+        );
+    }
     write_seed("frames", b"\x02\0\0\0\x03abc\0\0\0\0");
     let message = build_signed_message("delmora/v1/test", &[b"payload"]);
     write_seed(

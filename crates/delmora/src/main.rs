@@ -7,6 +7,7 @@ mod allocator;
 mod banking;
 mod configuration;
 mod diagnostics;
+mod gateway;
 mod genesis;
 mod init;
 mod keygen;
@@ -62,6 +63,9 @@ enum Command {
     /// Submits transfers and looks them up.
     #[command(subcommand)]
     Transfer(banking::transfer::Command),
+    /// Runs a bank's ISO 20022 gateway, and checks messages.
+    #[command(subcommand)]
+    Gateway(gateway::Command),
     /// Exports or follows the verified transfers that one member sent and received.
     Statement(banking::statement::Arguments),
     /// Exports or follows verified blocks.
@@ -91,7 +95,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let is_server = matches!(
         arguments.command,
-        Command::Validator(_) | Command::Observer(_)
+        Command::Validator(_)
+            | Command::Observer(_)
+            | Command::Gateway(gateway::Command::Run { .. })
     );
     let result = logging::start_logging(arguments.log, is_server);
     // The exit status of `transfer` describes its rows, so that no job pays them in another way.
@@ -137,6 +143,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => diagnostics::run_status(arguments),
         Command::Slot(arguments) => diagnostics::run_slot(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),
+        Command::Gateway(command) => gateway::run_command(command),
         Command::Statement(arguments) => banking::statement::run_command(arguments),
         Command::Blocks(arguments) => banking::blocks::run_command(arguments),
         Command::Reconcile(arguments) => banking::reconcile::run_command(arguments),

@@ -38,6 +38,12 @@ pub struct Arguments {
     /// Gives every member this net debit cap, and writes the settlement agent's key to DIR/agent-key.json. May be repeated.
     #[arg(long, value_name = "CURRENCY=AMOUNT", value_parser = parse_cap)]
     net_debit_cap: Vec<InitialCap>,
+    /// Runs an ISO 20022 gateway for each of the first G members [default: as many as DIR was created with].
+    #[arg(long, value_name = "G")]
+    gateways: Option<usize>,
+    /// The gateway of member i listens on port P+i [default: free ports].
+    #[arg(long, value_name = "P")]
+    gateway_port: Option<u16>,
     /// Add the delays between the four reference regions.
     #[arg(long)]
     wan: bool,
@@ -64,6 +70,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         permanent_id_quota: arguments.permanent_id_quota,
         net_debit_caps: arguments.net_debit_cap,
         base_port: arguments.base_port,
+        gateway_count: arguments.gateways,
+        gateway_port: arguments.gateway_port,
         has_delays: arguments.wan,
         has_demo: arguments.demo,
         validator_config: scenario.validator_config,

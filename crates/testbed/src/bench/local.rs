@@ -146,6 +146,7 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
     let validators = Vec::from_iter(0..scenario.validators + joining_count);
     let peak_rate = scenario.load.rate * Surge::find_max_factor(&scenario.list_surges());
     let mut network = LocalNetwork::start_network(&NetworkOptions {
+        directory_entries: Vec::new(),
         executable: options.executable.clone(),
         directory: work_directory.get_path().to_owned(),
         validator_count: scenario.validators,

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use delmora_client::{ClientConfig, Endpoint, TlsConfig};
 use delmora_types::dealer::deal_network;
+use delmora_types::directory::DirectoryEntry;
 use delmora_types::file::{FileMode, FormatVersion, create_json, load_json};
 use delmora_types::governance::Operation;
 use delmora_types::{
@@ -81,6 +82,8 @@ pub(crate) struct Identities {
     /// How many of the last `validators` are not in the genesis.
     pub joining_count: usize,
     pub member_count: u32,
+    /// Those of the first members.
+    pub directory_entries: Vec<DirectoryEntry>,
     pub has_tls: bool,
 }
 
@@ -154,7 +157,7 @@ impl Identities {
                 .collect();
             tls::create_certificates(directory, self.seed, &hosts)?;
         }
-        Ok(network.genesis.save(genesis_file)?)
+        Ok((network.genesis.with_directory(&self.directory_entries)?).save(genesis_file)?)
     }
 }
 

@@ -77,6 +77,7 @@ pub fn create_deployment(options: &DeploymentOptions) -> Result<()> {
 
     let placed = || options.placements.iter().zip(&settings);
     let identities = Identities {
+        directory_entries: Vec::new(),
         seed: options.seed,
         parameters: options
             .parameters

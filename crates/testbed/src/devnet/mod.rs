@@ -1,6 +1,7 @@
 //! `delmora devnet`: a local network that runs until it receives a signal.
 
 mod demo;
+mod gateways;
 mod observers;
 mod resume;
 
@@ -15,6 +16,7 @@ use delmora_types::{Genesis, IdLimits, MemberKey, SecretKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
+use self::gateways::{DevnetGateway, Gateways, prepare_entries};
 use self::observers::{Observers, resolve_observer_count};
 use crate::StopSignal;
 use crate::deployment::{ChainParameters, GENESIS_FILE, remove_file_if_present};
@@ -52,6 +54,10 @@ pub struct DevnetOptions {
     pub net_debit_caps: Vec<InitialCap>,
     /// The first of `2 * validator_count + observer_count` ports. By default free ports are selected.
     pub base_port: Option<u16>,
+    /// Number of members with a gateway. By default, as many as the network was created with.
+    pub gateway_count: Option<usize>,
+    /// The first of `gateway_count` ports. By default free ports are selected.
+    pub gateway_port: Option<u16>,
     /// Whether links have the reference delays.
     pub has_delays: bool,
     /// Whether to submit a few transfers a second and print the finalized blocks.
@@ -66,6 +72,7 @@ struct DevnetFile<'a> {
     validators: Vec<DevnetValidator<'a>>,
     observers: Vec<DevnetServer<'a>>,
     members: &'a [MemberKey],
+    gateways: Vec<DevnetGateway<'a>>,
 }
 
 #[derive(Serialize)]
@@ -190,6 +197,7 @@ fn prepare_settlement(
 fn write_devnet_file(
     network: &LocalNetwork,
     observers: &Observers,
+    gateways: &Gateways,
     directory: &Path,
 ) -> Result<()> {
     let deployment = &network.deployment;
@@ -212,6 +220,7 @@ fn write_devnet_file(
         validators: validators.collect(),
         observers: observers.collect(),
         members: &deployment.members,
+        gateways: gateways.list_gateways(),
     };
     Ok(create_json(
         &directory.join(DEVNET_FILE),
@@ -223,6 +232,7 @@ fn write_devnet_file(
 async fn supervise_network(
     network: &mut LocalNetwork,
     observers: &mut Observers,
+    gateways: &mut Gateways,
     directory: &Path,
     has_demo: bool,
 ) -> Result<()> {
@@ -235,7 +245,17 @@ async fn supervise_network(
         result = observers.wait_until_ready(&network.deployment) => result?,
         result = &mut resumption => result?,
     }
-    write_devnet_file(network, observers, directory)?;
+    tokio::select! {
+        result = gateways.wait_until_ready() => result?,
+        result = &mut resumption => result?,
+    }
+    write_devnet_file(network, observers, gateways, directory)?;
+    for DevnetGateway {
+        member, bic, url, ..
+    } in gateways.list_gateways()
+    {
+        print_diagnostic!("the gateway of member {member}, {bic}, serves {url}");
+    }
     for (index, url) in observers.api_urls.iter().enumerate() {
         print_diagnostic!("observer {index} serves {url}");
     }
@@ -253,6 +273,9 @@ async fn supervise_network(
             }
             for (observer, description) in observers.processes.poll_exits() {
                 print_diagnostic!("observer {observer} {description}");
+            }
+            for (member, description) in gateways.processes.poll_exits() {
+                print_diagnostic!("gateway {member} {description}");
             }
             tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         }
@@ -276,12 +299,16 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
     let observer_count = resolve_observer_count(options.observer_count, &directory)?;
     remove_file_if_present(&directory.join(DEVNET_FILE))?;
 
+    let member_count = options.member_count.unwrap_or(DEFAULT_MEMBER_COUNT);
+    let directory_entries = prepare_entries(options.gateway_count, member_count, &directory)?;
+    let gateway_count = directory_entries.len();
     let mut network = LocalNetwork::start_network(&NetworkOptions {
         executable: options.executable.clone(),
         directory: directory.clone(),
         validator_count,
         joining_count: 0,
-        member_count: options.member_count.unwrap_or(DEFAULT_MEMBER_COUNT),
+        member_count,
+        directory_entries,
         parameters: ChainParameters {
             backup_views: options.backup_views,
             max_block_bytes: options.max_block_bytes,
@@ -306,15 +333,23 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         &options.validator_config,
         (observer_count, base_port),
     )?;
+    let mut gateways = Gateways::start_processes(
+        &options.executable,
+        &directory,
+        &network.deployment,
+        (gateway_count, options.gateway_port),
+    )?;
     let result = stop
         .run_cancellable(supervise_network(
             &mut network,
             &mut observers,
+            &mut gateways,
             &directory,
             options.has_demo,
         ))
         .await;
     observers.processes.stop_all(Signal::SIGTERM).await?;
+    gateways.processes.stop_all(Signal::SIGTERM).await?;
     network.processes.stop_all(Signal::SIGTERM).await?;
     result.map(|_| ())
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use delmora_types::Parameters;
+use delmora_types::directory::DirectoryEntry;
 use delmora_types::settlement::InitialSettlement;
 
 use super::links::Links;
@@ -33,6 +34,8 @@ pub(crate) struct NetworkOptions {
     /// Further validators, which run from the start and are not in the genesis.
     pub joining_count: usize,
     pub member_count: u32,
+    /// Those of the first members.
+    pub directory_entries: Vec<DirectoryEntry>,
     pub parameters: ChainParameters,
     pub settlement: Option<InitialSettlement>,
     pub validator_config: toml::Table,
@@ -91,6 +94,7 @@ fn create_identities(options: &NetworkOptions, peers: &[SocketAddr]) -> Result<(
         validators: validators.collect(),
         joining_count: options.joining_count,
         member_count: options.member_count,
+        directory_entries: options.directory_entries.clone(),
         has_tls: options.has_tls,
     };
     identities.create_files(&options.directory)

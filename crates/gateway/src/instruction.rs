@@ -1,0 +1,110 @@
+//! From a message's transactions to the ledger's ids and members, without I/O.
+
+use std::collections::HashMap;
+
+use delmora_client::make_dated_id;
+use delmora_client::reference::derive_reference_id;
+use delmora_iso20022::{Message, Reason, ReasonCode, Transaction};
+use delmora_types::MemberId;
+use jiff::civil::Date;
+use jiff::tz::Offset;
+
+use crate::directory::Directory;
+
+/// Returns midnight UTC of `date`, or 0 before 1970.
+pub(crate) fn convert_date(date: Date) -> u64 {
+    let days = date.duration_since(Date::constant(1970, 1, 1));
+    days.as_millis().max(0) as u64
+}
+
+/// Returns the ledger's id of `transaction`, or `None` if it has no reference.
+pub(crate) fn derive_id(
+    transaction: &Transaction,
+    dated_ids_from: Option<Date>,
+) -> Option<[u8; 16]> {
+    let reference = transaction.reference.as_ref()?;
+    Some(match transaction.settlement_date.zip(dated_ids_from) {
+        Some((date, first_date)) if date >= first_date => {
+            make_dated_id(convert_date(date), reference)
+        }
+        _ => derive_reference_id(reference),
+    })
+}
+
+/// One transaction of a payment, with its id.
+pub(crate) struct Instruction {
+    pub id: Option<[u8; 16]>,
+    /// Why it must not be paid.
+    pub rejection: Option<Reason>,
+}
+
+/// Returns the instructions of a pacs.008 or pacs.004. Transactions that share an id are all rejected.
+pub(crate) fn list_instructions(
+    message: &Message,
+    dated_ids_from: Option<Date>,
+) -> Vec<Instruction> {
+    // A date has begun somewhere once it has in the easternmost time zone.
+    let last_date = Offset::constant(14)
+        .to_datetime(jiff::Timestamp::now())
+        .date();
+    let build_instruction = |transaction: &Transaction| {
+        let reject_date = || {
+            let date = transaction
+                .settlement_date
+                .filter(|date| *date > last_date)?;
+            let text = format!(
+                "the settlement date {date} is in the future, and a payment settles at once"
+            );
+            Some(Reason::for_element(
+                ReasonCode::InvalidDate,
+                format!("{}/IntrBkSttlmDt", transaction.path),
+                text,
+            ))
+        };
+        Instruction {
+            id: derive_id(transaction, dated_ids_from),
+            rejection: transaction.rejection.clone().or_else(reject_date),
+        }
+    };
+    let mut instructions = Vec::from_iter(message.transactions.iter().map(build_instruction));
+    let mut first_indexes = HashMap::new();
+    for index in 0..instructions.len() {
+        let first_index = instructions[index]
+            .id
+            .map_or(index, |id| *first_indexes.entry(id).or_insert(index));
+        if first_index == index {
+            continue;
+        }
+        for (own, other) in [(index, first_index), (first_index, index)] {
+            let text = format!("transaction {} of this message has the same id", other + 1);
+            let reason = Reason::for_element(
+                ReasonCode::Duplication,
+                &message.transactions[own].path,
+                text,
+            );
+            instructions[own].rejection.get_or_insert(reason);
+        }
+    }
+    instructions
+}
+
+/// Requires that `debtor` pays `transaction`, and returns the member that is paid.
+pub(crate) fn resolve_creditor(
+    transaction: &Transaction,
+    directory: &Directory,
+    debtor: MemberId,
+) -> Result<MemberId, Reason> {
+    let (agent, code) = (&transaction.debtor_agent, ReasonCode::InvalidDebtorAgent);
+    let member = directory.resolve_agent(agent, code)?;
+    if member != debtor {
+        let text = format!(
+            "{} is member {member}, but this gateway pays for member {debtor}",
+            agent.ids.join(" or ")
+        );
+        return Err(Reason::for_element(code, &agent.path, text));
+    }
+    directory.resolve_agent(
+        &transaction.creditor_agent,
+        ReasonCode::InvalidCreditorAgent,
+    )
+}

@@ -1,0 +1,26 @@
+//! The ISO 20022 gateway of one member, on the Rust client. `docs/gateway.md` is its manual.
+//!
+//! It stores nothing. A payment's id follows from its message, the ledger uses an id at most once, and every
+//! final status rests on a verified proof. So gateways may run side by side, and any may be killed.
+
+mod check;
+mod config;
+mod details;
+mod directory;
+mod feed;
+mod gateway;
+mod http_error;
+mod instruction;
+mod json;
+mod payments;
+mod reports;
+mod routes;
+mod server;
+mod source;
+mod statement_reader;
+
+pub use check::check_message;
+pub use config::GatewayConfig;
+pub use directory::Directory;
+pub use gateway::Gateway;
+pub use server::Server;

@@ -1,0 +1,514 @@
+//! Pays, cancels and looks up the transactions of a message.
+//!
+//! A status is final only with a proof of what used the transaction's id. So an invalid or late transaction is
+//! first cancelled: another gateway may have signed its id.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use delmora_client::{Error, Finality, Lookup, PaymentStatus, Resolution};
+use delmora_iso20022::{Message, Reason, ReasonCode, Settlement, Status};
+use delmora_types::api::compute_dated_deadline_ms;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{IdKind, Transfer, TransferBody, TransferKey};
+use futures_util::future::BoxFuture;
+use jiff::Timestamp;
+use jiff::civil::Date;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout_at};
+use uuid::Uuid;
+
+use crate::details::{DetailsError, get_amount};
+use crate::directory::Directory;
+use crate::gateway::{Gateway, run_work};
+use crate::http_error::HttpError;
+use crate::instruction::{convert_date, derive_id, list_instructions, resolve_creditor};
+use crate::source::MessageSource;
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long a cancellation is repeated while no validator answers.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// What a request asks for the transactions of a pacs.008 or pacs.004.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Pay,
+    Cancel,
+}
+
+/// The transaction with this index, and why it is cancelled.
+type Cancellation = (usize, TransferKey, Reason);
+
+/// What remains to be done for a message.
+#[derive(Default)]
+pub(crate) struct Plan {
+    submissions: Vec<(usize, TransferBody)>,
+    cancellations: Vec<Cancellation>,
+    /// The transactions without an id, which no gateway signs.
+    rejections: Vec<(usize, Reason)>,
+}
+
+pub(crate) fn build_settlement(body: &TransferBody, slot: u64, timestamp_ms: u64) -> Settlement {
+    Settlement {
+        id: Uuid::from_bytes(body.id),
+        slot,
+        time: Timestamp::from_millisecond(timestamp_ms as i64).unwrap_or(Timestamp::MAX),
+        amount: get_amount(body),
+    }
+}
+
+fn report_settled(body: &TransferBody, finality: &Finality) -> Status {
+    Status::Settled(build_settlement(
+        body,
+        finality.slot.0,
+        finality.receipt.header.timestamp_ms,
+    ))
+}
+
+fn report_pending(cause: impl ToString) -> Status {
+    Status::Pending(Reason::new(ReasonCode::Narrative, cause))
+}
+
+fn report_other_use(body: &TransferBody, finality: &Finality) -> Status {
+    let (amount, slot) = (get_amount(body).format_decimal(), finality.slot);
+    let text = format!(
+        "the id was used with other content in slot {slot}, which paid {} {amount} to member {}",
+        body.currency, body.creditor_member
+    );
+    Status::Rejected(Reason::new(ReasonCode::Duplication, text))
+}
+
+fn report_cancelled() -> Status {
+    let text = "the id was cancelled: after an invalid message, at a timeout or on request";
+    Status::Rejected(Reason::new(ReasonCode::Cancelled, text))
+}
+
+fn report_limit_exceeded() -> Status {
+    Status::Rejected(Reason::new(
+        ReasonCode::InsufficientFunds,
+        "the payment was over the net debit cap",
+    ))
+}
+
+fn report_expired() -> Status {
+    Status::Rejected(Reason::new(
+        ReasonCode::InvalidDate,
+        "the period in which its dated id is valid has ended",
+    ))
+}
+
+/// A message whose transactions are being decided.
+struct OpenMessage {
+    gateway: Arc<Gateway>,
+    source: MessageSource,
+    statuses: Mutex<Vec<Option<Status>>>,
+}
+
+/// A future that continues as a task if its caller is dropped or stops waiting.
+struct DetachOnDrop(Option<BoxFuture<'static, ()>>);
+
+impl Drop for DetachOnDrop {
+    fn drop(&mut self) {
+        if let (Some(future), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+            runtime.spawn(future);
+        }
+    }
+}
+
+impl OpenMessage {
+    fn set_status(&self, index: usize, status: Status) {
+        self.statuses.lock()[index] = Some(status);
+    }
+
+    /// Decides the transactions whose ids other bodies have used. Such a body is the same payment if it has the
+    /// transaction's values, although its group header or its keys differ.
+    async fn compare_uses(&self, uses: Vec<(usize, Transfer, Finality)>) {
+        if uses.is_empty() {
+            return;
+        }
+        let message = self.source.parse_message().expect("it was parsed before");
+        let bodies = Vec::from_iter(
+            uses.iter()
+                .map(|(_, transfer, _)| transfer.as_ref().to_body()),
+        );
+        let results = self.gateway.decrypt_bodies(&Vec::from_iter(&bodies)).await;
+        for (position, ((index, _, finality), body)) in uses.iter().zip(&bodies).enumerate() {
+            let report_unknown = |cause: String| {
+                report_pending(format!(
+                    "the id was paid in slot {}, but the content cannot be compared: {cause}",
+                    finality.slot
+                ))
+            };
+            let status = match results.as_ref().map(|results| &results[position]) {
+                Ok(Ok(paid)) if message.has_same_transaction(*index, paid) => {
+                    report_settled(body, finality)
+                }
+                Ok(Ok(_) | Err(DetailsError::Absent)) => report_other_use(body, finality),
+                Ok(Err(error)) => report_unknown(error.to_string()),
+                Err(error) => report_unknown(error.to_string()),
+            };
+            self.set_status(*index, status);
+        }
+    }
+
+    /// Submits each body until it is decided. Returns those that are open at `deadline`.
+    async fn submit_bodies(
+        &self,
+        mut submissions: Vec<(usize, TransferBody)>,
+        deadline: Instant,
+    ) -> Vec<Cancellation> {
+        let Gateway {
+            client,
+            secret_key,
+            config,
+            ..
+        } = &*self.gateway;
+        let (mut uses, mut late) = (Vec::new(), Vec::new());
+        while !submissions.is_empty() {
+            let futures = Vec::from_iter(
+                submissions
+                    .iter()
+                    .map(|(_, body)| client.submit_body(body, secret_key)),
+            );
+            let mut open = Vec::new();
+            for ((index, body), future) in submissions.into_iter().zip(futures) {
+                let cause = match timeout_at(deadline, future).await {
+                    Ok(Ok(Resolution::Conflict(Finality {
+                        applied_transfer: None,
+                        ..
+                    }))) => "a conflict has no body".into(),
+                    Ok(Ok(Resolution::Expired { is_final: false })) => "the attempt expired".into(),
+                    Ok(Ok(resolution)) => {
+                        match resolution {
+                            // Equal details have an equal creation time, so they are no later payment.
+                            Resolution::Finalized(finality) | Resolution::Duplicate(finality) => {
+                                self.set_status(index, report_settled(&body, &finality))
+                            }
+                            Resolution::Conflict(mut finality) => uses.extend(
+                                finality
+                                    .applied_transfer
+                                    .take()
+                                    .map(|transfer| (index, transfer, finality)),
+                            ),
+                            Resolution::Cancelled(_) => self.set_status(index, report_cancelled()),
+                            Resolution::LimitExceeded(_) => {
+                                self.set_status(index, report_limit_exceeded())
+                            }
+                            Resolution::Expired { .. } => self.set_status(index, report_expired()),
+                        }
+                        continue;
+                    }
+                    Ok(Err(error)) => error.to_string(),
+                    Err(_) => "no validator proved its outcome".into(),
+                };
+                self.set_status(index, report_pending(&cause));
+                if Instant::now() + 2 * RETRY_DELAY < deadline {
+                    open.push((index, body));
+                } else {
+                    let text = format!(
+                        "it was open after payment_timeout_ms = {}: {cause}",
+                        config.payment_timeout_ms
+                    );
+                    late.push((
+                        index,
+                        self.gateway.build_key(body.id),
+                        Reason::new(ReasonCode::SettlementTimeout, text),
+                    ));
+                }
+            }
+            submissions = open;
+            if !uses.is_empty() {
+                Box::pin(self.compare_uses(std::mem::take(&mut uses))).await;
+            }
+            if !submissions.is_empty() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        if let Some((_, key, reason)) = late.first() {
+            let id = Uuid::from_bytes(key.id);
+            tracing::warn!(count = late.len(), first_id = %id, "payments have timed out: {}", reason.text);
+        }
+        late
+    }
+
+    /// Uses each id with a cancel marker. The chain orders it against every gateway's attempts.
+    async fn cancel_transactions(&self, mut cancellations: Vec<Cancellation>) {
+        let Gateway {
+            client, secret_key, ..
+        } = &*self.gateway;
+        let deadline = Instant::now() + CANCELLATION_TIMEOUT;
+        while !cancellations.is_empty() && Instant::now() < deadline {
+            let keys = Vec::from_iter(cancellations.iter().map(|(_, key, _)| *key));
+            let results = (client.cancel_transfers(&keys, |_| secret_key).await)
+                .unwrap_or_else(|error| vec![error.into(); keys.len()]);
+            let mut uses = Vec::new();
+            for ((index, key, reason), result) in
+                std::mem::take(&mut cancellations).into_iter().zip(results)
+            {
+                match (result.status, result.applied) {
+                    (PaymentStatus::Cancelled | PaymentStatus::Expired { is_final: true }, _) => {
+                        self.set_status(index, Status::Rejected(reason))
+                    }
+                    (PaymentStatus::LimitExceeded, _) => {
+                        self.set_status(index, report_limit_exceeded())
+                    }
+                    (status, Some((transfer, finality))) if status.is_final() => {
+                        uses.push((index, transfer, *finality))
+                    }
+                    (status, _) => {
+                        let text = format!(
+                            "its cancellation is not proved ({}); the reason to cancel: {reason}",
+                            result.reason
+                        );
+                        self.set_status(index, report_pending(text));
+                        let is_refused =
+                            matches!(status, PaymentStatus::Rejected | PaymentStatus::OverQuota)
+                                || matches!(result.error, Some(Error::Unauthorized { .. }));
+                        cancellations.extend((!is_refused).then_some((index, key, reason)));
+                    }
+                }
+            }
+            self.compare_uses(uses).await;
+            if !cancellations.is_empty() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn execute_plan(self: Arc<Self>, plan: Plan) {
+        for (index, reason) in plan.rejections {
+            self.set_status(index, Status::Rejected(reason));
+        }
+        let cancel_all = async |cancellations: Vec<Cancellation>| {
+            // The client's cancellation is a large future, which most messages do not need.
+            if !cancellations.is_empty() {
+                Box::pin(self.cancel_transactions(cancellations)).await;
+            }
+        };
+        let deadline = Instant::now() + self.gateway.config.get_payment_timeout();
+        let pay_all =
+            async { cancel_all(self.submit_bodies(plan.submissions, deadline).await).await };
+        tokio::join!(pay_all, cancel_all(plan.cancellations));
+    }
+}
+
+impl Gateway {
+    fn build_key(&self, id: [u8; 16]) -> TransferKey {
+        let debtor_member = self.member;
+        TransferKey { debtor_member, id }
+    }
+
+    /// Returns the deadline of the settlement date, so that a resend has the same bytes. If that leaves too little
+    /// time, it is the deadline of the present. The ledger compares bodies without their deadlines.
+    fn compute_expiry_ms(
+        &self,
+        directory: &Directory,
+        id: [u8; 16],
+        settlement_date: Option<Date>,
+    ) -> u64 {
+        if self.build_key(id).get_kind() == IdKind::Dated {
+            return 0;
+        }
+        let compute_deadline_ms =
+            |date_ms| compute_dated_deadline_ms(date_ms, directory.configuration.get_parameters());
+        let now_ms = get_unix_time_ms();
+        let is_usable = |date_ms: &u64| {
+            *date_ms <= now_ms
+                && compute_deadline_ms(*date_ms) > now_ms + 2 * self.config.payment_timeout_ms
+        };
+        compute_deadline_ms(
+            settlement_date
+                .map(convert_date)
+                .filter(is_usable)
+                .unwrap_or(now_ms),
+        )
+    }
+
+    /// Returns the body of the valid transaction `index`. The outer error is a fault of this gateway.
+    fn build_body(
+        &self,
+        directory: &Directory,
+        message: &Message,
+        index: usize,
+        id: [u8; 16],
+    ) -> Result<Result<TransferBody, Reason>, DetailsError> {
+        let transaction = &message.transactions[index];
+        let creditor_member = match resolve_creditor(transaction, directory, self.member) {
+            Ok(member) => member,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        let amount = transaction
+            .amount
+            .clone()
+            .expect("a valid transaction has an amount");
+        let body = TransferBody {
+            debtor_member: self.member,
+            id,
+            creditor_member,
+            amount_minor: amount.amount_minor,
+            currency: amount.currency,
+            expires_at_ms: self.compute_expiry_ms(directory, id, transaction.settlement_date),
+            ..TransferBody::default()
+        };
+        let document = message.extract_document(index);
+        match (self.key_ring).encrypt_details(
+            directory,
+            &body,
+            &document,
+            message.get_creation_time_ms(),
+        ) {
+            Ok(remittance) => Ok(Ok(TransferBody { remittance, ..body })),
+            Err(error @ DetailsError::TooLarge) => Ok(Err(Reason::for_element(
+                ReasonCode::InvalidFormat,
+                &transaction.path,
+                error,
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn build_plan(
+        &self,
+        directory: &Directory,
+        message: &Message,
+        operation: Operation,
+    ) -> Result<Plan, DetailsError> {
+        directory
+            .find_entry(self.member)
+            .ok_or(DetailsError::UnknownKey(self.member))?;
+        let mut plan = Plan::default();
+        for (index, instruction) in list_instructions(message, self.config.dated_ids_from)
+            .into_iter()
+            .enumerate()
+        {
+            let Some(id) = instruction.id else {
+                (plan.rejections).push((
+                    index,
+                    instruction
+                        .rejection
+                        .expect("a valid transaction has a reference"),
+                ));
+                continue;
+            };
+            let result = match (operation, instruction.rejection) {
+                (Operation::Cancel, _) => {
+                    Err(Reason::new(ReasonCode::Cancelled, "it is cancelled"))
+                }
+                (Operation::Pay, Some(reason)) => Err(reason),
+                (Operation::Pay, None) => self.build_body(directory, message, index, id)?,
+            };
+            match result {
+                Ok(body) => plan.submissions.push((index, body)),
+                Err(reason) => plan.cancellations.push((index, self.build_key(id), reason)),
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Like [`Self::build_plan`]. A directory that lacks an agent or a key may be outdated, so it is refreshed first.
+    pub(crate) async fn plan_message(
+        &self,
+        message: &Message,
+        operation: Operation,
+    ) -> Result<Plan, HttpError> {
+        let build_plan = |directory: Arc<Directory>| {
+            run_work(message.transactions.len() > 16, || {
+                self.build_plan(&directory, message, operation)
+            })
+        };
+        let has_unknown_agent = |(_, _, reason): &Cancellation| {
+            matches!(
+                reason.code,
+                ReasonCode::InvalidDebtorAgent | ReasonCode::InvalidCreditorAgent
+            )
+        };
+        match build_plan(self.get_directory()) {
+            Ok(plan) if !plan.cancellations.iter().any(has_unknown_agent) => Ok(plan),
+            _ => build_plan(Box::pin(self.refresh_directory()).await?)
+                .map_err(HttpError::defer_request),
+        }
+    }
+
+    /// Returns the status of each transaction of a pacs.008 or pacs.004 once all are final, or at `deadline`.
+    /// The work continues after that, also if the caller is dropped.
+    pub(crate) async fn decide_transactions(
+        self: Arc<Self>,
+        plan: Plan,
+        source: MessageSource,
+        deadline: Instant,
+    ) -> Vec<Status> {
+        let count = plan.submissions.len() + plan.cancellations.len() + plan.rejections.len();
+        let open = Arc::new(OpenMessage {
+            gateway: self,
+            source,
+            statuses: Mutex::new(vec![None; count]),
+        });
+        let mut work = DetachOnDrop(None);
+        let future = work.0.insert(Box::pin(open.clone().execute_plan(plan)));
+        if timeout_at(deadline, future).await.is_ok() {
+            work.0 = None;
+        }
+        let report_open = || report_pending("no outcome is proved yet; send the message again");
+        let statuses = open.statuses.lock();
+        Vec::from_iter(
+            statuses
+                .iter()
+                .map(|status| status.clone().unwrap_or_else(report_open)),
+        )
+    }
+
+    /// Returns the status of the payment that each transaction of a pacs.028 names. It submits nothing.
+    pub(crate) async fn look_up_statuses(
+        &self,
+        message: &Message,
+        deadline: Instant,
+    ) -> Vec<Status> {
+        let dated_ids_from = self.config.dated_ids_from;
+        let mut statuses = Vec::new();
+        let (mut indexes, mut keys) = (Vec::new(), Vec::new());
+        for (index, transaction) in message.transactions.iter().enumerate() {
+            statuses.push(report_pending(
+                match derive_id(transaction, dated_ids_from) {
+                    None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId",
+                    Some(_)
+                        if dated_ids_from.is_some() && transaction.settlement_date.is_none() =>
+                    {
+                        "this gateway uses dated ids, so the request needs OrgnlTxRef/IntrBkSttlmDt"
+                    }
+                    Some(id) => {
+                        indexes.push(index);
+                        keys.push(self.build_key(id));
+                        "no validator answered in time"
+                    }
+                },
+            ));
+        }
+        let visit_lookup = |position: usize, lookup| {
+            let stated_amount = message.transactions[indexes[position]].amount.as_ref();
+            statuses[indexes[position]] = match lookup {
+                Lookup::Finalized { transfer, finality } => match transfer.as_ref().to_body() {
+                    body if stated_amount.is_none_or(|amount| *amount == get_amount(&body)) => {
+                        report_settled(&body, &finality)
+                    }
+                    body => report_other_use(&body, &finality),
+                },
+                Lookup::OtherUse { transfer, finality } => {
+                    report_other_use(&transfer.as_ref().to_body(), &finality)
+                }
+                Lookup::Cancelled { .. } => report_cancelled(),
+                Lookup::LimitExceeded { .. } => report_limit_exceeded(),
+                Lookup::Expired { is_final: true } => report_expired(),
+                Lookup::Indeterminate { reason } => report_pending(reason),
+                Lookup::Pending => report_pending("a validator holds the payment"),
+                Lookup::Unknown | Lookup::Expired { .. } => report_pending(
+                    "no validator knows the id, and it can still be paid; send the payment again, or cancel it",
+                ),
+            };
+            Ok::<_, Error>(())
+        };
+        // A failure leaves the remaining statuses pending.
+        _ = timeout_at(deadline, self.client.visit_lookups(&keys, visit_lookup)).await;
+        statuses
+    }
+}

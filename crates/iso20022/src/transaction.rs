@@ -1,0 +1,204 @@
+//! What the ledger needs of one transaction: its reference, date, amount and agents.
+
+use delmora_types::currency::check_currency_code;
+use delmora_types::directory::normalize_agent_id;
+use jiff::civil::Date;
+
+use crate::element::Element;
+use crate::validation::parse_date;
+use crate::{Amount, MessageKind, Reason, ReasonCode};
+
+/// The `EndToEndId` of a payment that has none.
+pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
+/// Separates a return's reference from that of the payment, which the same member may have forwarded.
+const RETURN_PREFIX: &str = "pacs.004:";
+
+/// The bank on one side of a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Agent {
+    /// The path of its element.
+    pub path: String,
+    /// Its BIC and its clearing id, as far as they are stated, in the directory's form.
+    pub ids: Vec<String>,
+}
+
+/// One transaction of a payment, or the one that a status message is about. Fields of an invalid one may be absent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Transaction {
+    /// The text from which the payment's id is derived.
+    pub reference: Option<String>,
+    /// The interbank settlement date.
+    pub settlement_date: Option<Date>,
+    /// The interbank settlement amount.
+    pub amount: Option<Amount>,
+    /// The bank that pays.
+    pub debtor_agent: Agent,
+    /// The bank that is paid.
+    pub creditor_agent: Agent,
+    /// The `TxSts` of a pacs.002.
+    pub status: Option<String>,
+    /// Why it must not be paid.
+    pub rejection: Option<Reason>,
+    /// The path of its element.
+    pub path: String,
+    /// The index of its element in the document's body.
+    pub(crate) child_index: usize,
+}
+
+/// A transaction's element with the parts of its message that supply defaults.
+pub(crate) struct TransactionSource<'a> {
+    pub kind: MessageKind,
+    pub element: &'a Element,
+    pub path: String,
+    pub header: Option<&'a Element>,
+    pub header_path: &'a str,
+    /// The message's only original group, if it states exactly one.
+    pub original_group: Option<&'a Element>,
+}
+
+fn list_agent_ids(agent: &Element) -> Vec<String> {
+    let find_text = |path| Some(agent.find_element("FinInstnId")?.find_text(path)?.trim());
+    let system =
+        find_text("ClrSysMmbId/ClrSysId/Cd").or_else(|| find_text("ClrSysMmbId/ClrSysId/Prtry"));
+    let clearing_id = find_text("ClrSysMmbId/MmbId")
+        .map(|member| format!("{}:{member}", system.unwrap_or_default()));
+    (find_text("BICFI")
+        .map(normalize_agent_id)
+        .into_iter()
+        .chain(clearing_id))
+    .collect()
+}
+
+impl TransactionSource<'_> {
+    /// Returns the first of `paths` that holds an identifier.
+    fn find_identifier(&self, paths: &[&str]) -> Option<&str> {
+        let mut texts = paths
+            .iter()
+            .filter_map(|path| Some(self.element.find_text(path)?.trim()));
+        texts.find(|text| !text.is_empty() && !text.eq_ignore_ascii_case(NOT_PROVIDED))
+    }
+
+    fn is_about_return(&self) -> bool {
+        let group = self
+            .element
+            .find_element("OrgnlGrpInf")
+            .or(self.original_group);
+        let definition = group.and_then(|group| group.find_text("OrgnlMsgNmId"));
+        match self.kind {
+            MessageKind::CreditTransfer => false,
+            MessageKind::Return => true,
+            _ => definition
+                .is_some_and(|text| text.trim().to_ascii_lowercase().starts_with("pacs.004")),
+        }
+    }
+
+    fn find_reference(&self) -> Option<String> {
+        let identifier = self.find_identifier(match self.kind {
+            MessageKind::CreditTransfer => &["PmtId/UETR", "PmtId/TxId", "PmtId/EndToEndId"],
+            MessageKind::Return => &["OrgnlUETR", "RtrId", "OrgnlTxId", "OrgnlEndToEndId"],
+            _ => &["OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId"],
+        })?;
+        let identifier =
+            uuid::Uuid::try_parse(identifier).map_or_else(|_| identifier.to_owned(), String::from);
+        Some(match self.is_about_return() {
+            true => format!("{RETURN_PREFIX}{identifier}"),
+            false => identifier,
+        })
+    }
+
+    /// Returns the agent `name` of the transaction or the group, or else the first of `fallback_paths`.
+    fn find_agent(&self, name: &str, fallback_paths: &[&str]) -> Agent {
+        let (own, group) = (
+            (Some(self.element), &*self.path),
+            (self.header, self.header_path),
+        );
+        let candidates = [(own, name), (group, name)].into_iter();
+        let found = (candidates.chain(fallback_paths.iter().map(|path| (own, *path)))).find_map(
+            |((parent, parent_path), path)| {
+                let ids = list_agent_ids(parent?.find_element(path)?);
+                let path = format!("{parent_path}/{path}");
+                Some(Agent { path, ids })
+            },
+        );
+        found.unwrap_or_else(|| Agent {
+            path: format!("{}/{name}", self.path),
+            ids: Vec::new(),
+        })
+    }
+
+    fn read_payment_amount(&self) -> Result<Amount, Reason> {
+        let name = self.kind.get_amount_names().0;
+        let element = self.element.find_element(name);
+        let amount =
+            element.ok_or_else(|| Reason::new(ReasonCode::MissingElement, "the amount is missing"));
+        (amount.and_then(Amount::from_element)).map_err(|reason| Reason {
+            path: format!("{}/{name}", self.path),
+            ..reason
+        })
+    }
+
+    fn check_payment(&self, transaction: &Transaction, amount: &Amount) -> Result<(), Reason> {
+        let get_amount_path = || format!("{}/{}", self.path, self.kind.get_amount_names().0);
+        check_currency_code(&amount.currency).map_err(|error| {
+            Reason::for_element(ReasonCode::InvalidCurrency, get_amount_path(), error)
+        })?;
+        if amount.amount_minor == 0 {
+            return Err(Reason::for_element(
+                ReasonCode::ZeroAmount,
+                get_amount_path(),
+                "the amount is zero",
+            ));
+        }
+        if transaction.reference.is_none() {
+            let text =
+                format!("the transaction has no UETR and no other identifier than {NOT_PROVIDED}");
+            return Err(Reason::for_element(
+                ReasonCode::MissingElement,
+                &self.path,
+                text,
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn read_transaction(self, child_index: usize) -> Transaction {
+        let (debtor_paths, creditor_paths): (&[_], &[_]) = match self.kind {
+            MessageKind::CreditTransfer => (&["DbtrAgt"], &["IntrmyAgt1", "CdtrAgt"]),
+            MessageKind::Return => (
+                &["RtrChain/DbtrAgt", "OrgnlTxRef/CdtrAgt"],
+                &[
+                    "RtrChain/IntrmyAgt1",
+                    "RtrChain/CdtrAgt",
+                    "OrgnlTxRef/DbtrAgt",
+                ],
+            ),
+            _ => (&[], &[]),
+        };
+        let date = match self.kind.is_payment() {
+            true => (self.element.find_text("IntrBkSttlmDt"))
+                .or_else(|| self.header?.find_text("IntrBkSttlmDt")),
+            false => self.element.find_text("OrgnlTxRef/IntrBkSttlmDt"),
+        };
+        let mut transaction = Transaction {
+            reference: self.find_reference(),
+            settlement_date: date.and_then(parse_date),
+            debtor_agent: self.find_agent("InstgAgt", debtor_paths),
+            creditor_agent: self.find_agent("InstdAgt", creditor_paths),
+            status: self.element.find_text("TxSts").map(String::from),
+            child_index,
+            ..Transaction::default()
+        };
+        if self.kind.is_payment() {
+            let amount = self.read_payment_amount();
+            transaction.amount = amount.clone().ok();
+            transaction.rejection = amount
+                .and_then(|amount| self.check_payment(&transaction, &amount))
+                .err();
+        } else if !self.is_about_return() {
+            let element = self.element.find_element("OrgnlTxRef/IntrBkSttlmAmt");
+            transaction.amount = element.and_then(|element| Amount::from_element(element).ok());
+        }
+        transaction.path = self.path;
+        transaction
+    }
+}

@@ -1,0 +1,57 @@
+//! A bank's XML message, and another member's compact details. Each input is read as both.
+#![no_main]
+
+use delmora_iso20022::{
+    Message, Reason, ReasonCode, Status, StatusReport, decode_document, encode_document,
+};
+
+fn parse_valid(xml: &str) -> Message {
+    let message = Message::parse_bytes(xml.as_bytes()).unwrap();
+    assert_eq!(message.rejection, None, "{xml}");
+    message
+}
+
+fn check_message(message: Message) {
+    let get_status = |rejection: Option<Reason>| {
+        rejection.map_or(
+            Status::Pending(Reason::new(ReasonCode::Narrative, "open")),
+            Status::Rejected,
+        )
+    };
+    let statuses = message
+        .transactions
+        .iter()
+        .map(|transaction| get_status(transaction.rejection.clone()));
+    let report = StatusReport::new(&message).write_xml(&Vec::from_iter(statuses));
+    if message.get_kind().is_payment() || message.rejection.is_none() {
+        assert_eq!(
+            parse_valid(&report).transactions.len(),
+            message.transactions.len()
+        );
+    }
+    if !message.get_kind().is_payment() || message.rejection.is_some() {
+        return;
+    }
+    for index in 0..message.transactions.len() {
+        let extracted = parse_valid(&message.extract_document(index).write_xml());
+        if let Some(bytes) = encode_document(extracted.get_document(), &[], 4_096) {
+            assert_eq!(
+                decode_document(&bytes, &[]).as_ref(),
+                Some(extracted.get_document())
+            );
+        }
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Ok(message) = Message::parse_bytes(input) {
+        if message.get_kind().is_payment() && message.rejection.is_none() {
+            let paid = parse_valid(&message.extract_document(0).write_xml());
+            assert!(message.has_same_transaction(0, &paid));
+        }
+        check_message(message);
+    }
+    if let Some(Ok(message)) = decode_document(input, &[]).map(Message::from_document) {
+        check_message(message);
+    }
+});

@@ -1,0 +1,180 @@
+"""What a bank sends, and what it and the creditor get."""
+
+import datetime
+import json
+import subprocess
+import uuid
+from dataclasses import replace
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from iso_messages import (
+    SAMPLE_DIRECTORY,
+    Payment,
+    build_pacs008,
+    build_pacs028,
+    list_statuses,
+    list_values,
+    parse_document,
+    post_message,
+)
+from network import BINARY, ROOT, Network, fetch_body, read_feed, run_delmora, send_request
+
+JSON_TYPE = {"Content-Type": "application/json"}
+
+
+def list_received(network: Network, reference: str | None, member: int = 1) -> list[dict[str, Any]]:
+    return [item for item in read_feed(network.gateways[member].url) if item["reference"] == reference]
+
+
+@pytest.mark.parametrize(
+    ("path", "debtor", "creditor"),
+    [
+        (ROOT / "examples/gateway/pacs.008.xml", 0, 1),
+        (SAMPLE_DIRECTORY / "detailed.pacs.008.xml", 0, 1),
+        (SAMPLE_DIRECTORY / "pacs.004.xml", 1, 0),
+    ],
+    ids=lambda value: getattr(value, "name", ""),
+)
+def test_the_creditor_gets_every_value_once(shared_network: Network, path: Path, debtor: int, creditor: int) -> None:
+    message, line = path.read_bytes(), json.loads(run_delmora("gateway", "check", path))
+    for variant in (message, b"\xef\xbb\xbf" + message):
+        assert post_message(shared_network.gateways[debtor].url, variant) == ["ACSC"]
+    (received,) = list_received(shared_network, line["reference"], creditor)
+    assert [received[name] for name in ("id", "amount_minor")] == [line["id"], line["amount_minor"]]
+    assert list_values(received["document"]) == list_values(message)
+    parse_document(received["document"])
+    for member in (debtor, creditor):
+        notification = parse_document(fetch_body(f"{shared_network.gateways[member].url}/notifications?after=0"))
+        assert notification.ntfctn[0].ntry
+
+
+def test_the_chain_has_no_names(shared_network: Network) -> None:
+    payment = Payment()
+    assert post_message(shared_network.gateways[0].url, build_pacs008(payment)) == ["ACSC"]
+    (row,) = (row for row in shared_network.read_statement(0) if row["id"] == payment.uetr)
+    assert (row["debtor_account"], row["creditor_account"], row["remittance"][:5]) == ("", "", "ISO1:")
+    assert "Confidential" not in row["remittance"]
+    assert list_received(shared_network, payment.uetr)[0]["debtor_name"] == "Zoë Confidential"
+
+
+def test_a_resend_is_settled_only_with_the_same_values(shared_network: Network) -> None:
+    url, payment = shared_network.gateways[0].url, Payment()
+    assert post_message(url, build_pacs008(Payment(), payment)) == ["ACSC", "ACSC"]
+    assert post_message(url, build_pacs008(payment)) == ["ACSC"]
+    for changed in ({"amount": "1.01"}, {"creditor_bic": "BANKZZ02"}, {"end_to_end_id": "E"}, {"date": "2026-01-04"}):
+        assert post_message(url, build_pacs008(replace(payment, **changed))) == ["RJCT AM05"]
+    (received,) = list_received(shared_network, payment.uetr)
+    header = parse_document(received["document"]).grp_hdr
+    assert (header.nb_of_txs, header.ctrl_sum) == ("1", Decimal(payment.amount))
+
+
+@pytest.mark.parametrize(
+    ("fields", "header", "code", "path"),
+    [
+        ({}, {"nb_of_txs": "2"}, "AM18", "GrpHdr/NbOfTxs"),
+        ({}, {"ctrl_sum": Decimal("1.01")}, "AM10", "GrpHdr/CtrlSum"),
+        ({"creditor_bic": "BANKZZ03"}, {}, "RC04", "CdtTrfTxInf[1]/CdtrAgt"),
+        ({"debtor_bic": "BANKZZ02"}, {}, "RC03", "CdtTrfTxInf[1]/DbtrAgt"),
+        ({"amount": "1.001"}, {}, "AM12", "CdtTrfTxInf[1]/IntrBkSttlmAmt"),
+        ({"date": "2999-01-01"}, {}, "DT01", "CdtTrfTxInf[1]/IntrBkSttlmDt"),
+        ({"end_to_end_id": "x" * 36}, {}, "FF01", "CdtTrfTxInf[1]/PmtId/EndToEndId"),
+    ],
+    ids=lambda value: value if isinstance(value, str) and len(value) == 4 else "",
+)
+def test_an_invalid_message_is_rejected_for_ever(
+    shared_network: Network, fields: dict[str, str], header: dict[str, object], code: str, path: str
+) -> None:
+    url, payment = shared_network.gateways[0].url, Payment()
+    report = parse_document(fetch_body(f"{url}/payments", build_pacs008(replace(payment, **fields), **header)))
+    assert list_statuses(report) == [f"RJCT {code}"]
+    assert report.tx_inf_and_sts[0].sts_rsn_inf[0].addtl_inf[0] == f"/Document/FIToFICstmrCdtTrf/{path}"
+    assert post_message(url, build_pacs008(payment)) == ["RJCT DS02"]
+    assert not list_received(shared_network, payment.uetr)
+
+
+def test_an_invalid_message_reports_a_transaction_that_was_paid(shared_network: Network) -> None:
+    url, paid = shared_network.gateways[0].url, Payment()
+    assert post_message(url, build_pacs008(paid)) == ["ACSC"]
+    assert post_message(url, build_pacs008(paid, Payment(), nb_of_txs="3")) == ["ACSC", "RJCT AM18"]
+    assert post_message(url, build_pacs008(replace(paid, amount="1.001"))) == ["RJCT AM05"]
+
+
+def test_a_batch_decides_each_transaction(shared_network: Network) -> None:
+    repeated, by_reference = Payment(), Payment(uetr=None, end_to_end_id=f"E2E-{uuid.uuid4().hex[:8]}")
+    payments = [Payment(), Payment(creditor_bic="NONEZZ00"), repeated, repeated, Payment(uetr=None), by_reference]
+    report = parse_document(fetch_body(f"{shared_network.gateways[0].url}/payments", build_pacs008(*payments)))
+    assert list_statuses(report) == ["ACSC", "RJCT RC04", "RJCT AM05", "RJCT AM05", "RJCT CH21", "ACSC"]
+    assert report.orgnl_grp_inf_and_sts[0].grp_sts == "PART"
+    assert [item.orgnl_uetr for item in report.tx_inf_and_sts] == [payment.uetr for payment in payments]
+    assert "finalized" in run_delmora("transfer", "status", *shared_network.options, "--id", by_reference.end_to_end_id)
+
+
+def test_a_status_request_changes_nothing(shared_network: Network) -> None:
+    url, paid, cancelled, unsent = shared_network.gateways[0].url, Payment(), Payment(), Payment()
+    assert post_message(url, build_pacs008(paid)) == ["ACSC"]
+    assert post_message(url, build_pacs008(paid, cancelled), "/cancellations") == ["ACSC", "RJCT DS02"]
+    transactions = [f"<OrgnlUETR>{payment.uetr}</OrgnlUETR>" for payment in (paid, cancelled, unsent)]
+    other_amount = transactions[0] + '<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">2</IntrBkSttlmAmt></OrgnlTxRef>'
+    expected = ["ACSC", "RJCT DS02", "PDNG NARR", "RJCT AM05", "PDNG NARR"]
+    assert post_message(url, build_pacs028(*transactions, other_amount, "")) == expected
+    assert send_request(f"{url}/payments", build_pacs028(transactions[0] + "<Unknown/>"))[0] == 400
+    assert post_message(url, build_pacs008(unsent)) == ["ACSC"]
+
+
+def test_dated_ids_begin_with_their_settlement_date(shared_network: Network) -> None:
+    today = datetime.datetime.now(datetime.UTC).date()
+    yesterday = today - datetime.timedelta(days=1)
+    earlier = Payment(date=str(yesterday - datetime.timedelta(days=1)))
+    assert post_message(shared_network.gateways[0].url, build_pacs008(earlier)) == ["ACSC"]
+    url = shared_network.add_gateway(0, dated_ids_from=str(yesterday)).url
+    payments = [replace(earlier, date=date) for date in (earlier.date, str(yesterday), str(today), str(today))]
+    for payment in payments:
+        assert post_message(url, build_pacs008(payment)) == ["ACSC"]
+    assert [uuid.UUID(item["id"]).version for item in list_received(shared_network, earlier.uetr)] == [4, 7, 7]
+    uetr, date = f"<OrgnlUETR>{earlier.uetr}</OrgnlUETR>", f"<IntrBkSttlmDt>{today}</IntrBkSttlmDt>"
+    assert post_message(url, build_pacs028(f"{uetr}<OrgnlTxRef>{date}</OrgnlTxRef>", uetr)) == ["ACSC", "PDNG NARR"]
+    ended_url = shared_network.add_gateway(0, dated_ids_from="2020-01-01").url
+    assert post_message(ended_url, build_pacs008(Payment(date="2020-01-02"))) == ["RJCT DT01"]
+
+
+def test_json_takes_the_same_path(shared_network: Network) -> None:
+    def post_json(**changes: object) -> Any:  # noqa: ANN401
+        body = json.dumps(request | changes).encode()
+        return json.loads(send_request(f"{shared_network.gateways[0].url}/payments", body, JSON_TYPE)[1])
+
+    request = {"id": "INV-7", "settlement_date": "2026-01-05", "amount_minor": 1250, "currency": "EUR"}
+    request |= {"creditor_agent": "BANKZZ01", "creditor_account": "DE00123456780000000001", "remittance": "é" * 300}
+    first = post_json()
+    assert first["status"] == "ACSC"
+    assert post_json(amount_minor=None, amount="12.5") == first
+    assert post_json(amount_minor="1251")["reason"]["code"] == "AM05"
+    assert post_json(id="INV-8", currency="ERU")["reason"]["code"] == "AM11"
+    assert post_json(amount="12.50")["status"] == 400
+    (received,) = list_received(shared_network, "INV-7")
+    assert all(received[name] == request[name] for name in ("creditor_account", "remittance"))
+    parse_document(received["document"])
+
+
+@pytest.mark.parametrize(
+    ("body", "cause"),
+    [
+        (b"", "root element"),
+        (b'<!DOCTYPE a [<!ENTITY b "c">]><a>&b;</a>', "DTD"),
+        (b"<a>" * 100_000, "deeper than"),
+        (build_pacs008(Payment())[:-20], "invalid XML"),
+        (build_pacs008(Payment()).replace(b"pacs.008.001.08", b"pacs.009.001.08"), "pacs.009.001.08"),
+    ],
+    ids=["empty", "dtd", "deep", "truncated", "unsupported"],
+)
+def test_unreadable_input_gets_no_status(shared_network: Network, tmp_path: Path, body: bytes, cause: str) -> None:
+    status, content = send_request(f"{shared_network.gateways[0].url}/payments", body)
+    assert status == 400
+    assert cause in json.loads(content)["detail"]
+    (tmp_path / "message.xml").write_bytes(body)
+    result = subprocess.run([BINARY, "gateway", "check", tmp_path / "message.xml"], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert cause in result.stderr
