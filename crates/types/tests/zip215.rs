@@ -239,6 +239,25 @@ fn finds_one_invalid_signature_in_a_large_batch() {
     }
 }
 
+#[test]
+fn finds_an_invalid_signature_at_every_index_of_a_batch_that_is_split() {
+    let (secret_key, message) = (SecretKey::from_seed([9; 32]), &build_message());
+    let valid = SignedMessage {
+        public_key: &secret_key.get_public_key(),
+        message,
+        signature: secret_key.sign(message),
+    };
+    let other_message = build_signed_message("delmora/v1/test", &[b"other"]);
+    for size in [73, 145] {
+        assert!(Backend::Commonware.verify_all(&vec![valid; size]));
+        for index in 0..size {
+            let mut items = vec![valid; size];
+            items[index].message = &other_message;
+            assert!(!Backend::Commonware.verify_all(&items), "{index} of {size}");
+        }
+    }
+}
+
 proptest! {
     /// Random messages cover both those with a domain prefix and those without.
     #[test]

@@ -10,6 +10,7 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
 
+use super::cached_keys;
 use crate::{PublicKey, Signature};
 
 /// Below this size, verifying each signature alone is faster than one batch equation.
@@ -38,7 +39,7 @@ pub struct SignedMessage<'a> {
 pub enum Backend {
     /// `commonware-cryptography-curve25519`, the faster one with AVX-512 IFMA.
     Commonware,
-    /// `ed25519-zebra`, the faster one without it.
+    /// `ed25519-zebra` for single signatures, and its curve library for batches. Faster without IFMA.
     Zebra,
 }
 
@@ -100,15 +101,7 @@ fn verify_with_zebra(items: &[SignedMessage<'_>]) -> bool {
                 .is_ok()
         });
     }
-    let mut batch = ed25519_zebra::batch::Verifier::new();
-    for item in items {
-        batch.queue((
-            item.public_key.0.into(),
-            item.signature.0.into(),
-            item.message,
-        ));
-    }
-    batch.verify(rand::rng()).is_ok()
+    cached_keys::verify_batch(items) == Some(true)
 }
 
 struct CommonwareItem<'a> {
@@ -155,6 +148,17 @@ impl<'a> CommonwareItem<'a> {
     }
 }
 
+/// Returns how many of `item_count` signatures share one equation. For up to 384 points the library
+/// builds 5 kB of tables for each, and smaller equations reuse that memory while it is in the cache.
+fn get_chunk_size(item_count: usize) -> usize {
+    const MAX_CHUNK_SIZE: usize = 72;
+    const MAX_CHUNKED_COUNT: usize = 300;
+    match item_count {
+        ..=MAX_CHUNKED_COUNT => item_count.div_ceil(item_count.div_ceil(MAX_CHUNK_SIZE)),
+        _ => item_count,
+    }
+}
+
 /// Returns `None` if the library cannot express one of the messages.
 fn verify_with_commonware(items: &[SignedMessage<'_>]) -> Option<bool> {
     let mut converted = Vec::with_capacity(items.len());
@@ -167,11 +171,13 @@ fn verify_with_commonware(items: &[SignedMessage<'_>]) -> Option<bool> {
                 .verify(item.domain, item.payload, &item.signature)
         })
     } else {
-        commonware::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &converted,
-            |_, item| item.to_batch_entry(),
-            &Sequential,
-        )
+        (converted.chunks(get_chunk_size(converted.len()))).all(|chunk| {
+            commonware::VerifyingKey::verify_batch(
+                &mut rand::rng(),
+                chunk,
+                |_, item| item.to_batch_entry(),
+                &Sequential,
+            )
+        })
     })
 }
