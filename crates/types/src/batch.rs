@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 pub use self::id_range::IdRange;
 use crate::bundle::SignatureReader;
-use crate::bundle::{self, Membership, Run, RunHead};
+use crate::bundle::{self, Membership, RunHead};
 use crate::error::ensure;
 use crate::merkle::{MerkleTree, TreeKind, write_transfer_leaf};
 use crate::multiproof::PartialTree;
@@ -67,36 +67,37 @@ struct RunLocation {
 impl Layout {
     /// Validates `bytes`, and returns their layout and the hash of each body.
     fn decode(bytes: &[u8]) -> Result<(Self, Vec<Hash>)> {
-        let (mut layout, mut body_hashes) = (Self::default(), Vec::new());
         let capacity = bytes.len() / Transfer::MIN_BYTE_SIZE;
+        let (mut layout, mut bodies) = (Self::default(), Vec::with_capacity(capacity));
         layout.transfers.reserve(capacity);
-        body_hashes.reserve(capacity);
-        // The bodies since the last run, which are hashed together.
-        let mut single_bodies = Vec::new();
+        // Each run with the indexes of its bodies.
+        let mut runs = Vec::new();
         let (mut input, mut adjacent_run) = (bytes, None);
         while !input.is_empty() {
-            let offset = bytes.len() - input.len();
+            let (offset, first_index) = (bytes.len() - input.len(), bodies.len());
             if !bundle::is_run(input) {
                 let transfer = TransferRef::decode_prefix(&mut input)?;
                 layout.push_transfer(offset, transfer.bytes, None);
-                single_bodies.push(transfer.get_body());
+                bodies.push(transfer.get_body());
                 adjacent_run = None;
                 continue;
             }
-            let run = Run::decode_prefix(&mut input)?;
+            let head = RunHead::split_prefix(&mut input, &mut bodies)?;
             // Otherwise one digest would name batches of different sizes.
-            let previous = adjacent_run.replace(run.head);
+            let previous = adjacent_run.replace(head);
             ensure!(
-                !previous.is_some_and(|previous| run.head.is_continuation_of(previous)),
+                !previous.is_some_and(|previous| head.is_continuation_of(previous)),
                 "batch",
                 "the run at offset {offset} must be merged with the previous one"
             );
-            Hash::append_many(&single_bodies, &mut body_hashes);
-            single_bodies.clear();
-            body_hashes.extend(&run.body_hashes);
-            layout.push_run(offset, &run);
+            layout.push_run(offset, head, &bodies[first_index..]);
+            runs.push((head, first_index..bodies.len()));
         }
-        Hash::append_many(&single_bodies, &mut body_hashes);
+        // Small runs alone would leave most lanes of the hash function empty.
+        let body_hashes = Hash::compute_many(&bodies);
+        bundle::check_roots(
+            (runs.iter()).map(|(head, range)| (*head, &body_hashes[range.clone()])),
+        )?;
         // A copy, because an allocator may keep the whole block when it shrinks by less than half.
         layout.transfers = layout.transfers.clone();
         layout.runs.shrink_to_fit();
@@ -131,9 +132,9 @@ impl Layout {
         });
     }
 
-    fn push_run(&mut self, offset: usize, run: &Run<'_>) {
-        let mut body_offset = offset + run.head.get_bodies_offset();
-        for (index, body) in run.head.iter_indexes().zip(&run.bodies) {
+    fn push_run(&mut self, offset: usize, head: RunHead<'_>, bodies: &[&[u8]]) {
+        let mut body_offset = offset + head.get_bodies_offset();
+        for (index, body) in head.iter_indexes().zip(bodies) {
             self.push_transfer(body_offset, body, Some(index));
             body_offset += body.len();
         }
@@ -211,7 +212,7 @@ impl Batch {
         Ok(Self(Arc::new(Contents {
             bytes,
             layout,
-            body_hashes: body_hashes[..].into(),
+            body_hashes: body_hashes.into(),
             digest: OnceLock::new(),
             tree: OnceLock::new(),
         })))

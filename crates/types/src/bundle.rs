@@ -8,7 +8,7 @@ mod signing;
 
 use std::sync::OnceLock;
 
-pub(crate) use self::run::{Run, RunHead, encode_transfers, is_run};
+pub(crate) use self::run::{Run, RunHead, check_roots, encode_transfers, is_run};
 use crate::error::ensure;
 use crate::merkle::TreeKind;
 use crate::multiproof::{PartialTree, iter_sibling_heights};

@@ -59,15 +59,10 @@ impl Hash {
     /// 16 at a time.
     pub fn compute_many(messages: &[impl AsRef<[u8]> + Sync]) -> Vec<Self> {
         let mut hashes = Vec::with_capacity(messages.len());
-        Self::append_many(messages, &mut hashes);
-        hashes
-    }
-
-    /// Like [`Self::compute_many`], but appends to `hashes`.
-    pub(crate) fn append_many(messages: &[impl AsRef<[u8]> + Sync], hashes: &mut Vec<Self>) {
         for group in messages.chunks(GROUP_SIZE) {
             hash_group(group, |hash| hashes.push(hash));
         }
+        hashes
     }
 
     /// Like [`Self::compute_many`] for generated messages, which stay on the stack. Passes each

@@ -104,6 +104,31 @@ impl TreeKind {
             .unwrap_or_else(|| Hash::compute(&[&[EMPTY_TREE_TAG]]))
     }
 
+    /// Returns the root of each of the non-empty `trees` of leaves. Their levels are hashed together,
+    /// so that small trees fill the lanes of the hash function too.
+    pub(crate) fn compute_roots(self, trees: &[&[Hash]]) -> Vec<Hash> {
+        let mut nodes = trees.concat();
+        let mut cells = Cell::from_mut(&mut nodes[..]).as_slice_of_cells();
+        let take_leaves = |leaves: &&[Hash]| cells.split_off(..leaves.len());
+        // Each level replaces the start of the previous one.
+        let mut levels = Vec::from_iter(trees.iter().filter_map(take_leaves));
+        while levels.iter().any(|level| level.len() > 1) {
+            let mut parents = levels.iter().flat_map(|level| &level[..level.len() / 2]);
+            Hash::compute_written(
+                levels.iter().flat_map(|level| level.as_chunks().0),
+                |[left, right], message| self.write_inner_node(&[left.get(), right.get()], message),
+                |hash| parents.next().expect("each pair has a parent").set(hash),
+            );
+            for level in &mut levels {
+                if let (pairs, [unpaired]) = level.as_chunks::<2>() {
+                    level[pairs.len()].set(unpaired.get());
+                }
+                *level = &level[..level.len().div_ceil(2)];
+            }
+        }
+        levels.iter().map(|level| level[0].get()).collect()
+    }
+
     /// Returns the root that `path` leads to from `leaf`.
     pub(crate) fn fold_path(self, leaf: Hash, path: &[Sibling]) -> Hash {
         path.iter().fold(leaf, |node, sibling| {
@@ -214,5 +239,22 @@ impl MerkleTree {
             path.extend(nodes.get(index ^ 1).copied().map(side));
         }
         path
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trees_that_are_hashed_together_have_their_own_roots() {
+        let leaves = Vec::from_iter((0..=u8::MAX).map(|index| Hash([index; 32])));
+        for step in [1, 7, 127] {
+            let get_leaves = |index: usize| &leaves[index..][..index * step % 128 + 1];
+            let trees = Vec::from_iter((0..128).map(get_leaves));
+            let compute_root = |tree: &&[Hash]| TreeKind::Bundle.compute_root(tree.to_vec());
+            let expected = Vec::from_iter(trees.iter().map(compute_root));
+            assert_eq!(TreeKind::Bundle.compute_roots(&trees), expected);
+        }
     }
 }

@@ -94,62 +94,79 @@ impl<'a> RunHead<'a> {
     }
 }
 
-/// A well-formed run whose multiproof leads to its root.
-pub(crate) struct Run<'a> {
-    pub(crate) head: RunHead<'a>,
-    pub(crate) bodies: Vec<&'a [u8]>,
-    pub(crate) body_hashes: Vec<Hash>,
-}
-
-impl<'a> Run<'a> {
-    /// Validates the run at the front of `input` and advances `input` past it.
-    pub(crate) fn decode_prefix(input: &mut &'a [u8]) -> Result<Self> {
+impl<'a> RunHead<'a> {
+    /// Advances `input` past the run at its front, and appends its bodies to `bodies`. The run is
+    /// well formed only if it also passes [`check_roots`].
+    pub(crate) fn split_prefix(input: &mut &'a [u8], bodies: &mut Vec<&'a [u8]>) -> Result<Self> {
         let head = RunHead(input);
         split_prefix(input, BITMAP_OFFSET, "bundle")?;
-        let BundleHeader {
-            root,
-            transfer_count,
-            ..
-        } = head.get_header();
-        check_transfer_count(transfer_count.into())?;
+        check_transfer_count(head.get_transfer_count().into())?;
         split_prefix(input, head.get_bodies_offset() - BITMAP_OFFSET, "bundle")?;
         let body_count = head.get_bitmap().count_ones() as usize;
         ensure!(body_count > 0, "bundle", "the bitmap selects no transfer");
-        let mut bodies = Vec::with_capacity(body_count);
+        bodies.reserve(body_count);
         for _ in 0..body_count {
             bodies.push(split_body(input)?);
         }
-        let body_hashes = Hash::compute_many(&bodies);
-        let run = Self {
-            head: RunHead(&head.0[..head.0.len() - input.len()]),
-            bodies,
-            body_hashes,
+        Ok(RunHead(&head.0[..head.0.len() - input.len()]))
+    }
+
+    fn is_whole_bundle(self) -> bool {
+        let unused_bit_count = u128::BITS - u32::from(self.get_transfer_count());
+        self.get_hashes().is_empty() && self.get_bitmap() == u128::MAX >> unused_bit_count
+    }
+
+    fn try_build_tree(self, body_hashes: &[Hash]) -> Result<PartialTree> {
+        let leaves = self.iter_indexes().zip(body_hashes.iter().copied());
+        build_tree(self.get_transfer_count(), leaves, self.get_hashes())
+    }
+}
+
+/// Checks that the multiproof of each of `runs` leads from the hashes of its bodies to its root.
+pub(crate) fn check_roots<'a>(
+    runs: impl Iterator<Item = (RunHead<'a>, &'a [Hash])> + Clone,
+) -> Result<()> {
+    let whole_bundles = runs.clone().filter(|(head, _)| head.is_whole_bundle());
+    let trees = Vec::from_iter(whole_bundles.map(|(_, body_hashes)| body_hashes));
+    let mut whole_roots = TreeKind::Bundle.compute_roots(&trees).into_iter();
+    for (head, body_hashes) in runs {
+        let computed_root = match head.is_whole_bundle() {
+            true => whole_roots.next().expect("each tree has a root"),
+            false => head.try_build_tree(body_hashes)?.root,
         };
-        let is_whole_bundle = head.get_hashes().is_empty()
-            && head.get_bitmap() == u128::MAX >> (u128::BITS - u32::from(transfer_count));
-        let computed_root = match is_whole_bundle {
-            true => TreeKind::Bundle.compute_root(run.body_hashes.clone()),
-            false => run.try_build_tree()?.root,
-        };
+        let root = head.get_header().root;
         ensure!(
             computed_root == root,
             "bundle",
             "the bodies and the proof lead to {computed_root}, not to root {root}"
         );
-        Ok(run)
     }
+    Ok(())
+}
 
-    fn try_build_tree(&self) -> Result<PartialTree> {
-        let leaves = (self.head.iter_indexes()).zip(self.body_hashes.iter().copied());
-        build_tree(
-            self.head.get_transfer_count(),
-            leaves,
-            self.head.get_hashes(),
-        )
+/// A well-formed run whose multiproof leads to its root.
+pub(crate) struct Run<'a> {
+    pub(crate) head: RunHead<'a>,
+    pub(crate) bodies: Vec<&'a [u8]>,
+    body_hashes: Vec<Hash>,
+}
+
+impl<'a> Run<'a> {
+    /// Validates the run at the front of `input` and advances `input` past it.
+    pub(crate) fn decode_prefix(input: &mut &'a [u8]) -> Result<Self> {
+        let mut bodies = Vec::new();
+        let head = RunHead::split_prefix(input, &mut bodies)?;
+        let body_hashes = Hash::compute_many(&bodies);
+        check_roots([(head, &body_hashes[..])].into_iter())?;
+        Ok(Self {
+            head,
+            bodies,
+            body_hashes,
+        })
     }
 
     fn build_tree(&self) -> PartialTree {
-        self.try_build_tree().expect("the run is well formed")
+        (self.head.try_build_tree(&self.body_hashes)).expect("the run is well formed")
     }
 
     /// Copies each body with its path.
