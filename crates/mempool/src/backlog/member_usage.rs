@@ -8,8 +8,20 @@ use delmora_types::MemberId;
 const OVERDUE_BULK_DIVISOR: usize = 3;
 
 /// Returns the max-min fair share of `limit` that one more party with an unlimited demand would get.
-pub fn compute_share(demands: impl Iterator<Item = usize>, mut limit: usize) -> usize {
-    let mut demands = Vec::from_iter(demands);
+pub fn compute_share(demands: impl Iterator<Item = usize> + Clone, limit: usize) -> usize {
+    // Usually all demands are met, which needs no sort. `count` covers the rounding of the shares.
+    let (sum, max, count) = demands
+        .clone()
+        .fold((0, 0, 0), |(sum, max, count), demand| {
+            (demand.saturating_add(sum), demand.max(max), count + 1)
+        });
+    if sum.saturating_add(max).saturating_add(count) < limit {
+        return limit - sum;
+    }
+    compute_share_by_sorting(demands.collect(), limit)
+}
+
+fn compute_share_by_sorting(mut demands: Vec<usize>, mut limit: usize) -> usize {
     demands.sort_unstable_by(|left, right| right.cmp(left));
     loop {
         let share = limit / (demands.len() + 1);
@@ -71,10 +83,24 @@ impl MemberUsage {
         for member in self.members.keys() {
             *queued_bytes.entry(*member).or_default() += self.get_usage_bytes(*member);
         }
-        self.share_bytes = compute_share(queued_bytes.into_values(), self.limit_bytes);
+        self.share_bytes = compute_share(queued_bytes.values().copied(), self.limit_bytes);
     }
 
     pub fn is_bulk(&self, member: MemberId, queued_bytes: usize) -> bool {
         queued_bytes + self.get_usage_bytes(member) > self.share_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_share_does_not_depend_on_whether_the_demands_are_sorted() {
+        for (code, limit) in (0..4_096).flat_map(|code| (0..50).map(move |limit| (code, limit))) {
+            let demands = [0, 3, 6, 9].map(|shift| code >> shift & 7);
+            let expected = compute_share_by_sorting(demands.to_vec(), limit);
+            assert_eq!(compute_share(demands.into_iter(), limit), expected);
+        }
     }
 }
