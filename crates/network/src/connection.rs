@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use delmora_tcp::get_max_backoff;
+
 use crate::Event;
 use crate::adaptive_timeout::TIMEOUT_ROUND_TRIP_COUNT;
 use crate::framing::{CHUNK_BYTES, Decoder, Encoder};
@@ -166,9 +168,10 @@ impl Connection {
 
     /// Sets the acknowledgement timeout to `min_timeout`, or higher on a slow path, and returns it.
     fn update_timeout(&mut self, min_timeout: Duration) -> io::Result<Duration> {
+        let previous = (self.timeout, get_max_backoff(self.round_trip));
         self.round_trip = self.stream.get_round_trip()?;
         self.timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.round_trip);
-        if !self.is_stalled {
+        if !self.is_stalled && previous != (self.timeout, get_max_backoff(self.round_trip)) {
             self.stream.set_acknowledgement_timeout(self.timeout)?;
         }
         Ok(self.timeout)

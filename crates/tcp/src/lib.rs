@@ -6,10 +6,10 @@ mod queue_sizes;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    SendState, advance_warm_up, get_bbr_failure_count, get_round_trip, get_send_state,
-    grow_receive_buffer, has_short_ack_delay, limit_retransmission_timeout, limit_unsent_bytes,
-    lock_receive_buffer, measure_queues, shorten_retransmission_timeout, tune_for_any_peer,
-    tune_for_bursts, unlock_receive_buffer,
+    SendState, advance_warm_up, get_bbr_failure_count, get_max_backoff, get_round_trip,
+    get_send_state, grow_receive_buffer, has_short_ack_delay, limit_retransmission_timeout,
+    limit_unsent_bytes, lock_receive_buffer, measure_queues, shorten_retransmission_timeout,
+    tune_for_any_peer, tune_for_bursts, unlock_receive_buffer,
 };
 pub use queue_sizes::QueueSizes;
 

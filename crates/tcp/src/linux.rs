@@ -136,11 +136,19 @@ pub fn tune_for_any_peer(socket: &impl AsFd) {
 /// Limits the backoff of a connected `socket`, which otherwise stays silent after a partition for
 /// up to the partition's duration. Call it again when the round trip may have changed.
 pub fn limit_retransmission_timeout(socket: &impl AsFd) {
+    let limit = get_max_backoff(get_round_trip(socket).unwrap_or_default());
+    let _ = setsockopt(
+        socket,
+        MaxRetransmissionTimeoutMs,
+        &(limit.as_millis() as usize),
+    );
+}
+
+/// Returns the limit that [`limit_retransmission_timeout`] sets at `round_trip`.
+pub fn get_max_backoff(round_trip: Duration) -> Duration {
     // Below the round trip, the limit makes every packet time out, and then the connection. Linux
     // accepts 1 to 120 s.
-    let round_trip_ms = get_round_trip(socket).unwrap_or_default().as_millis() as usize;
-    let limit_ms = (2 * round_trip_ms).clamp(1_000, 120_000);
-    let _ = setsockopt(socket, MaxRetransmissionTimeoutMs, &limit_ms);
+    (2 * round_trip).clamp(Duration::from_secs(1), Duration::from_secs(120))
 }
 
 /// Retransmits the last packet of a burst after 20 ms instead of 200. The peer must
