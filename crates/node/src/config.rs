@@ -1,7 +1,7 @@
 //! The validator's configuration file. `deploy/validator.toml` explains each key.
 
 use std::fs;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use delmora_core::get_default_serving_rate;
@@ -39,6 +39,9 @@ pub struct Config {
     /// cold store. Default: 2 MiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_bytes_per_second: Option<NonZeroU64>,
+    /// Thread pools are sized for at most this many cores. Default: all that the process may use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_cores: Option<NonZeroUsize>,
     /// Links to the other validators.
     pub network: delmora_network::Config,
     /// The HTTP API.

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::clock::Clock;
 use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
-use crate::threads::{get_api_thread_count, lower_thread_priority};
+use crate::threads::{get_api_thread_count, get_core_count, lower_thread_priority};
 use crate::{Config, Error, Observer, ObserverConfig, Validator};
 
 /// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
@@ -21,12 +21,12 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 ///
 /// A panic on any thread aborts the process, because the other threads would carry on without it.
 pub fn run_validator(config: &Config) -> Result<(), Error> {
-    let mut config = config.clone();
-    config.consensus.core_count = get_core_count();
+    let (mut config, core_count) = (config.clone(), get_core_count(config.max_cores));
+    config.consensus.core_count = core_count;
     if std::env::var_os("DELMORA_SKIP_BOOT_WAIT").is_none() {
         config.consensus.start_uptime_ms = Some(Clock::new().get_now().monotonic_ms);
     }
-    run_process(async |termination| {
+    run_process(core_count, async |termination| {
         let validator = Validator::start(&config).await?;
         // The chain's threads have started, so only those of the API inherit this.
         lower_thread_priority();
@@ -36,26 +36,23 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
 
 /// Like [`run_validator`], for an observer.
 pub fn run_observer(config: &ObserverConfig) -> Result<(), Error> {
-    run_process(async |termination| {
+    run_process(get_core_count(None), async |termination| {
         let observer = Observer::start(config).await?;
         lower_thread_priority();
         observer.serve_until(async { _ = termination.await }).await
     })
 }
 
-fn get_core_count() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
-}
-
 /// `serve` gets a channel that completes at SIGTERM or SIGINT.
 fn run_process(
+    core_count: usize,
     serve: impl AsyncFnOnce(oneshot::Receiver<()>) -> Result<(), Error>,
 ) -> Result<(), Error> {
     install_panic_hook();
     log_signals(list_auxiliary_signals().chain([(libc::SIGHUP, "SIGHUP")]))?;
     let termination = watch_termination_signals()?;
-    let runtime = build_api_runtime(get_api_thread_count())?;
-    delmora_types::parallel::enable_threads(get_core_count());
+    let runtime = build_api_runtime(get_api_thread_count(core_count))?;
+    delmora_types::parallel::enable_threads(core_count);
     let result = runtime.block_on(async {
         // `spawn_blocking` panics if it has no thread and cannot start one. With this thread, jobs
         // queue instead when the process reaches a thread limit.

@@ -1,5 +1,6 @@
 //! Named threads that are joined at shutdown.
 
+use std::num::NonZeroUsize;
 use std::panic;
 use std::sync::LazyLock;
 use std::thread::{self, JoinHandle};
@@ -13,9 +14,14 @@ const BACKGROUND_NICE_INCREMENT: i32 = 10;
 /// More threads than this serve no load that a chain can finalize.
 const MAX_API_THREAD_COUNT: usize = 8;
 
+/// Returns the number of cores for which thread pools are sized.
+pub(crate) fn get_core_count(max_cores: Option<NonZeroUsize>) -> usize {
+    let available_count = thread::available_parallelism().map_or(1, usize::from);
+    available_count.min(max_cores.map_or(usize::MAX, usize::from))
+}
+
 /// Returns the number of the API's I/O threads, which is also that of its admission threads.
-pub(crate) fn get_api_thread_count() -> usize {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
+pub(crate) fn get_api_thread_count(core_count: usize) -> usize {
     (core_count / 2).clamp(1, MAX_API_THREAD_COUNT)
 }
 

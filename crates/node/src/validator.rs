@@ -29,7 +29,7 @@ use crate::repair::start_repair;
 use crate::runtime_record::{RuntimeRecordFiles, hash_data_directory, list_runtime_record_paths};
 use crate::scheduler::{CoreTask, create_scheduler};
 use crate::state::{CoreSnapshot, SharedState};
-use crate::threads::{Threads, get_api_thread_count};
+use crate::threads::{Threads, get_api_thread_count, get_core_count};
 use crate::wal::WalWriter;
 use crate::{Config, Error};
 
@@ -84,7 +84,7 @@ impl Validator {
             .get_parameters()
             .max_block_bytes;
         let limits = Limits {
-            thread_count: get_api_thread_count(),
+            thread_count: get_api_thread_count(get_core_count(config.max_cores)),
             ..Limits::default()
         };
         let budgets = list_memory_budgets(&limits, &options, max_block_bytes);

@@ -35,7 +35,7 @@ use crate::inbox::Inbox;
 use crate::ledger::start_ledger;
 use crate::node_state::NodeState;
 use crate::repair::start_repair;
-use crate::threads::{Threads, get_api_thread_count};
+use crate::threads::{Threads, get_api_thread_count, get_core_count};
 
 /// The verification of a new block and of a sync reply take one each, while the third reads the sockets.
 const SOURCE_THREAD_COUNT: usize = 3;
@@ -171,7 +171,7 @@ impl Observer {
 
         let backend = ObserverBackend::new(&state, handle.clone());
         let limits = Limits {
-            thread_count: get_api_thread_count(),
+            thread_count: get_api_thread_count(get_core_count(None)),
             ..Limits::default()
         };
         let verifier = Arc::new(GenesisVerifier::new(&genesis));

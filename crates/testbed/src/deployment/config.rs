@@ -66,8 +66,10 @@ pub fn merge_tables(base: &mut Table, overrides: &Table) {
 }
 
 /// More validators on one machine compete for its cores, so they save wake-ups (`journal/wake-ups.md`).
-const MAX_UNCOALESCED_VALIDATOR_COUNT: usize = 40;
+const MAX_UNTUNED_VALIDATOR_COUNT: usize = 40;
 const COALESCING_INTERVAL_MS: u8 = 10;
+/// The cores of a validator in the reference setting.
+const MAX_CORES: u8 = 2;
 
 /// The settings that differ between the validators of a deployment.
 pub(crate) struct ValidatorSettings {
@@ -118,9 +120,10 @@ impl ValidatorSettings {
         if !peers.is_empty() {
             set_value(&["network", "peer_addresses"], Value::try_from(peers)?);
         }
-        if self.colocated_count > MAX_UNCOALESCED_VALIDATOR_COUNT {
+        if self.colocated_count > MAX_UNTUNED_VALIDATOR_COUNT {
             let interval_ms = COALESCING_INTERVAL_MS.into();
             set_value(&["network", "coalescing_interval_ms"], interval_ms);
+            set_value(&["max_cores"], MAX_CORES.into());
         }
         if self.has_tls {
             let files = tls::get_server_files(parent, self.index);
