@@ -55,13 +55,9 @@ impl LineEncoder {
     }
 }
 
-/// Requires that `line` has no field but those of `value` and the proofs, which it verifies and adds to `verifier`.
-pub(crate) fn accept_line(
-    line: &[u8],
-    value: &impl Serialize,
-    verifier: &ProofVerifier,
-) -> Result<()> {
-    let configuration_proofs = match has_proof_field(line)? {
+/// Requires that `line` has no field but those of `value` and the proofs, which it returns unverified.
+pub(crate) fn check_line(line: &[u8], value: &impl Serialize) -> Result<Vec<ConfigurationProof>> {
+    let configuration_proofs = match has_proof_field(line) {
         true => serde_json::from_slice::<ProofField>(line)?.configuration_proofs,
         false => Vec::new(),
     };
@@ -70,7 +66,16 @@ pub(crate) fn accept_line(
         configuration_proofs,
     };
     check_fields(line, &parsed)?;
-    add_carried_proofs(&parsed.configuration_proofs, verifier)
+    Ok(parsed.configuration_proofs)
+}
+
+/// Calls [`check_line`], and verifies the proofs and adds them to `verifier`.
+pub(crate) fn accept_line(
+    line: &[u8],
+    value: &impl Serialize,
+    verifier: &ProofVerifier,
+) -> Result<()> {
+    add_carried_proofs(&check_line(line, value)?, verifier)
 }
 
 pub(crate) fn add_carried_proofs(
@@ -97,6 +102,6 @@ pub(crate) fn parse_line<T: DeserializeOwned + Serialize>(
 
 /// The search is far cheaper than a second parse of every line. It misses an escaped name, which
 /// [`check_fields`] then refuses.
-fn has_proof_field(line: &[u8]) -> Result<bool> {
-    Ok(str::from_utf8(line)?.contains("\"configuration_proofs\""))
+fn has_proof_field(line: &[u8]) -> bool {
+    memchr::memmem::find(line, b"\"configuration_proofs\"").is_some()
 }

@@ -6,11 +6,10 @@ use std::io::Write;
 
 use anyhow::Result;
 use delmora_types::api::Verdict;
-use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
+use delmora_types::{Configuration, MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, iter_row_keys};
-use crate::network::Network;
 use crate::text::escape_cell;
 use crate::text::normalize_line_endings;
 
@@ -68,7 +67,7 @@ pub struct Comparison<'a> {
 impl<'a> Comparison<'a> {
     /// `file` should list every transfer that `member` sent and, with `includes_incoming`, received.
     pub fn new(
-        network: &Network,
+        configuration: &Configuration,
         file: &'a TransferFile,
         member: MemberId,
         includes_incoming: bool,
@@ -106,7 +105,7 @@ impl<'a> Comparison<'a> {
             columns,
             rows: file.rows.iter().map(Some).collect(),
             indices_by_key,
-            parameters: network.get_configuration().get_parameters().clone(),
+            parameters: configuration.get_parameters().clone(),
             writer,
             counts: ComparisonCounts::default(),
         })

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_client::ChainEvidence;
 use delmora_types::{
     ChainProof, ChainStep, FinalizedBlock, Header, MemberId, Outcome, Slot, TransferRef,
@@ -88,7 +89,7 @@ pub(crate) struct BlockLine<'a> {
 }
 
 /// What was read from the chain.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Coverage {
     /// The lowest and highest slot, if there is a block.
     pub slots: Option<(Slot, Slot)>,
@@ -110,9 +111,12 @@ impl Coverage {
         let applied_count = (block.outcomes.iter())
             .filter(|outcome| **outcome == Outcome::Applied)
             .count();
-        let skipped_count = (block.iter_outcomes())
-            .filter(|(transfer, outcome)| *outcome != Outcome::Applied && !transfer.is_marker())
-            .count();
+        let skipped_count = match applied_count == block.outcomes.len() {
+            true => 0,
+            false => (block.iter_outcomes())
+                .filter(|(transfer, outcome)| *outcome != Outcome::Applied && !transfer.is_marker())
+                .count(),
+        };
         self.slots = Some((self.slots.map_or(slot, |(first_slot, _)| first_slot), slot));
         self.block_count += 1;
         self.applied_count += applied_count as u64;

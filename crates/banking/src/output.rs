@@ -71,6 +71,11 @@ impl OutputFile {
     }
 }
 
+/// Returns whether the name of `path` selects the format CSV.
+pub fn has_csv_extension(path: &Path) -> bool {
+    (path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("csv"))
+}
+
 fn check_replaceable(path: &Path, kind: OutputKind) -> Result<()> {
     let (name, Ok(metadata)) = (path.display(), path.symlink_metadata()) else {
         return Ok(());

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::anchors::AnchorSource;
 use crate::carried_proofs::{LineEncoder, parse_line};
 use crate::output::OutputKind;
-use crate::reconcile::Positions;
 use crate::settlement::describe_cycle;
+use crate::totals::Positions;
 use crate::verify::SavedFile;
 
 /// The JSON Lines file of [`CyclePositions::write_proof`].

@@ -1,8 +1,9 @@
 //! Slot and time ranges of the chain, read through the verifying follower.
 
 use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_client::{BlockFollower, ChainEvidence, Client, Error};
-use delmora_types::{FinalizedBlock, Slot, print_diagnostic};
+use delmora_types::{FinalizedBlock, Header, Parameters, Slot, print_diagnostic};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,58 @@ impl Range {
         self.contains_time(TimeMs(block.block.get_header().timestamp_ms))
     }
 
+    /// Returns whether the block with `header` is within all bounds.
+    pub(crate) fn contains_header(&self, header: &Header) -> bool {
+        self.from_slot.is_none_or(|slot| header.slot >= slot)
+            && self.to_slot.is_none_or(|slot| header.slot <= slot)
+            && self.contains_time(TimeMs(header.timestamp_ms))
+    }
+
+    pub(crate) fn has_bounds(&self) -> bool {
+        self.from_slot.or(self.to_slot).is_some() || self.get_time_range().is_some()
+    }
+
+    /// Returns a slot after which no block is in the range, if the bounds alone yield one.
+    pub(crate) fn find_last_slot(&self, parameters: &Parameters) -> Option<Slot> {
+        // No slot starts earlier than its nominal time (S5).
+        let nominal_end = self.to_time.map(|to_time| {
+            let elapsed_ms = to_time.0.saturating_sub(parameters.genesis_time_ms);
+            Slot(elapsed_ms.div_ceil(parameters.slot_interval_ms))
+        });
+        self.to_slot.into_iter().chain(nominal_end).min()
+    }
+
+    /// Returns `last_slot`, or an earlier end of the range that `block` shows.
+    pub(crate) fn narrow_last_slot(
+        &self,
+        last_slot: Option<Slot>,
+        block: &FinalizedBlock,
+        window: u64,
+    ) -> Option<Slot> {
+        // `window_start_ms` is `start(slot + window)`, and no block precedes its slot's start (S2, S5).
+        let is_near_end = (self.to_time).is_some_and(|time| block.link.window_start_ms >= time.0);
+        let end = is_near_end.then(|| block.link.slot + (window - 1));
+        last_slot.into_iter().chain(end).min()
+    }
+
+    /// Refuses bounds that no chain can satisfy.
+    pub(crate) fn check_order(&self) -> Result<()> {
+        for (flag, slot) in [("--from", self.from_slot), ("--to", self.to_slot)] {
+            ensure!(slot != Some(Slot(0)), "{flag} is 0, but slots count from 1");
+        }
+        if let (Some(from_slot), Some(to_slot)) = (self.from_slot, self.to_slot) {
+            ensure!(
+                from_slot <= to_slot,
+                "--from {from_slot} is after --to {to_slot}"
+            );
+        }
+        ensure!(
+            self.to_time.is_none() || self.from_time < self.to_time,
+            "--from-time is not before --to-time"
+        );
+        Ok(())
+    }
+
     /// Returns `None` without a time bound.
     pub(crate) fn get_time_range(&self) -> Option<TimeRange> {
         let [from_ms, to_ms] = [self.from_time, self.to_time].map(|time| time.map(|time| time.0));
@@ -46,7 +99,18 @@ impl Range {
 }
 
 /// The bounds of a [`Range`] on block timestamps, as a saved statement states them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct TimeRange {
     /// The lowest timestamp.
@@ -100,14 +164,8 @@ impl RangeReader {
             self.follower.next_block().await
         })
         .await?;
-        // `window_start_ms` is `start(slot + window)`, and no block precedes its slot's start (S2, S5).
-        if block
-            .as_ref()
-            .zip(self.range.to_time)
-            .is_some_and(|(block, to_time)| block.link.window_start_ms >= to_time.0)
-        {
-            let last_slot = self.next_slot + (self.window - 1);
-            self.last_slot = Some(self.last_slot.unwrap_or(last_slot).min(last_slot));
+        if let Some(block) = &block {
+            self.last_slot = (self.range).narrow_last_slot(self.last_slot, block, self.window);
         }
         self.next_slot = self.next_slot.next();
         self.progress.inc(1);
@@ -163,21 +221,8 @@ async fn resolve_block_range(
             }
         }
     };
-    // No slot starts earlier than its nominal time (S5).
-    let nominal_end = range.to_time.map(|to_time| {
-        Slot(
-            to_time
-                .0
-                .saturating_sub(parameters.genesis_time_ms)
-                .div_ceil(parameters.slot_interval_ms),
-        )
-    });
-    let last_slot = range
-        .to_slot
-        .into_iter()
-        .chain(nominal_end)
-        .min()
-        .or((!range.follow).then_some(finalized_slot));
+    let last_slot =
+        (range.find_last_slot(parameters)).or((!range.follow).then_some(finalized_slot));
     let slot_count = last_slot
         .unwrap_or_default()
         .min(finalized_slot)
@@ -210,23 +255,13 @@ pub(crate) async fn retry_while_following<T>(
 fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
     for (flag, slot) in [("--from", range.from_slot), ("--to", range.to_slot)] {
         let Some(slot) = slot else { continue };
-        ensure!(slot > Slot(0), "{flag} is 0, but slots count from 1");
         ensure!(
             range.follow || slot <= finalized_slot,
             "{flag} {slot} is after the finalized slot {finalized_slot}"
         );
     }
-    if let (Some(from_slot), Some(to_slot)) = (range.from_slot, range.to_slot) {
-        ensure!(
-            from_slot <= to_slot,
-            "--from {from_slot} is after --to {to_slot}"
-        );
-    }
+    range.check_order()?;
     if let Some(to_time) = range.to_time {
-        ensure!(
-            range.from_time < Some(to_time),
-            "--from-time is not before --to-time"
-        );
         let now = Timestamp::now();
         ensure!(
             range.follow || to_time.0 <= now.as_millisecond() as u64,
@@ -237,8 +272,6 @@ fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
 }
 
 /// Returns a slot below which every timestamp is before `from_time`, by bisection over certified headers.
-///
-/// By S5, a block's timestamp is at least that of every block one window or more before it.
 pub(crate) async fn find_first_slot(
     client: &Client,
     from_time: TimeMs,
@@ -249,7 +282,18 @@ pub(crate) async fn find_first_slot(
         Ok(header.is_none_or(|header| header.timestamp_ms < from_time.0))
     };
     let window = client.get_genesis().get_parameters().window;
-    Ok(find_boundary(finalized_slot, is_before)
+    search_first_slot(finalized_slot, window, is_before).await
+}
+
+/// Implements [`find_first_slot`]. `is_before` compares the timestamp of a slot up to `last_slot`.
+///
+/// By S5, a block's timestamp is at least that of every block one window or more before it.
+pub(crate) async fn search_first_slot(
+    last_slot: Slot,
+    window: u64,
+    is_before: impl AsyncFn(Slot) -> Result<bool>,
+) -> Result<Slot> {
+    Ok(find_boundary(last_slot, is_before)
         .await?
         .saturating_sub(window)
         .next())

@@ -17,7 +17,9 @@ pub(crate) use self::appender::ReceiptAppender;
 pub use self::encoder::ReceiptEncoder;
 use self::line::StoredLine;
 pub use self::line_verifier::{LineVerifier, VerifiedLine};
-pub(crate) use self::reader::{LINE_PREFIX, iter_complete_lines, iter_lines};
+pub(crate) use self::reader::{
+    LINE_PREFIX, LinePosition, iter_complete_lines, iter_lines, iter_located_lines,
+};
 pub use self::reader::{count_torn_bytes, is_torn_line, iter_receipt_lines};
 use crate::anchors::AnchorSource;
 use crate::input::Row;

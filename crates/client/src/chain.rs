@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use delmora_types::governance::ConfigurationHistory;
 use delmora_types::{ChainProof, ChainStep, Error, FinalizedBlock, Hash, Header, Result, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,27 @@ pub struct ChainEvidence {
     pub steps: Vec<ChainStep>,
     /// The proof of the chain hash after the last step.
     pub proof: ChainProof,
+}
+
+/// A block whose certificate was checked ahead of its turn, on any thread.
+pub struct CheckedBlock {
+    block: FinalizedBlock,
+    /// The configurations under which it is valid, if it is under those that were known.
+    valid_under: Option<Arc<ConfigurationHistory>>,
+}
+
+impl CheckedBlock {
+    /// Does the expensive part of [`ChainVerifier::accept_checked_block`].
+    pub fn new(block: FinalizedBlock, verifier: &ProofVerifier) -> Self {
+        let valid_under =
+            Some(verifier.get_history()).filter(|history| history.verify_block(&block).is_ok());
+        Self { block, valid_under }
+    }
+
+    /// Returns the block, which may be invalid.
+    pub fn get_unverified(&self) -> &FinalizedBlock {
+        &self.block
+    }
 }
 
 /// Checks order, links and certificates, and tracks through which slot the outcomes are proved.
@@ -54,6 +76,17 @@ impl ChainVerifier {
 
     /// Accepts the next block. Its anchor proves the outcomes through the slot one window earlier (S1).
     pub fn accept_block(&mut self, block: &FinalizedBlock) -> Result<()> {
+        self.append_block(block, false)
+    }
+
+    /// Like [`Self::accept_block`]. The check is repeated only if it failed, or a configuration was added since.
+    pub fn accept_checked_block(&mut self, checked: CheckedBlock) -> Result<FinalizedBlock> {
+        let is_verified = (checked.valid_under)
+            .is_some_and(|history| Arc::ptr_eq(&history, &self.verifier.get_history()));
+        (self.append_block(&checked.block, is_verified)).map(|()| checked.block)
+    }
+
+    fn append_block(&mut self, block: &FinalizedBlock, is_verified: bool) -> Result<()> {
         let (header, expected_slot) = (block.block.get_header(), self.get_last_slot().next());
         if header.slot != expected_slot {
             return Err(Error::reject_field(
@@ -70,7 +103,9 @@ impl ChainVerifier {
                 format_args!("expected {expected}, found {}", block.parent_chain_hash),
             ));
         }
-        self.verifier.verify_block(block)?;
+        if !is_verified {
+            self.verifier.verify_block(block)?;
+        }
         let anchored_slot = header
             .slot
             .saturating_sub(self.verifier.get_genesis().get_parameters().window);

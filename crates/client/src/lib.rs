@@ -68,7 +68,7 @@ mod submitter;
 mod tip;
 mod tls;
 
-pub use chain::{ChainEvidence, ChainVerifier};
+pub use chain::{ChainEvidence, ChainVerifier, CheckedBlock};
 pub use client::{Client, Statistics};
 pub use config::{ClientConfig, Endpoint, TlsConfig};
 pub use delmora_types::api::compute_dated_deadline_ms;

@@ -18,6 +18,8 @@ use crate::{Client, Error};
 
 /// How long a signed record stays valid. One that a failed call has sent can take effect that much later.
 const RECORD_VALIDITY_MS: u64 = 60_000;
+/// How long a read of a closed cycle waits for a current state, which shows whether it is settled by now.
+const CURRENT_STATE_TIMEOUT: Duration = Duration::from_secs(1);
 const NO_AGENT_MESSAGE: &str = "this network has no settlement agent; `delmora configuration propose --settlement-agent` adds one";
 
 /// The result of [`Client::apply_agent_action`].
@@ -29,21 +31,24 @@ pub struct AppliedAction {
     pub was_submitted: bool,
 }
 
-fn build_query(min_slot: Slot, cycle: Option<u64>) -> String {
+fn build_query(min_slot: Option<Slot>, cycle: Option<u64>) -> String {
+    let min_slot = min_slot.unwrap_or_default();
     let selection = cycle.map_or(String::new(), |cycle| format!("&cycle={cycle}"));
     format!("min_slot={min_slot}{selection}")
 }
 
 /// Requires that a state of `slot` with `cycles` answers a request: it has the closed `cycle`, or else
-/// it is current, and `cycle` is not one that it has dropped.
+/// it is current, and `cycle` is not one that it has dropped. Without `min_slot`, none is current.
 fn check_selection(
     (slot, cycles): (Slot, &[Cycle]),
-    (min_slot, cycle): (Slot, Option<u64>),
+    (min_slot, cycle): (Option<Slot>, Option<u64>),
 ) -> Result<(), RequestError> {
     let is_closed = |listed: &Cycle| Some(listed.number) == cycle && listed.last_slot.is_some();
     let is_dropped = (cycles.first().zip(cycle))
         .is_some_and(|(first, cycle)| (1..first.number).contains(&cycle));
-    match cycles.iter().any(is_closed) || slot >= min_slot && !is_dropped {
+    match cycles.iter().any(is_closed)
+        || min_slot.is_some_and(|min_slot| slot >= min_slot) && !is_dropped
+    {
         true => Ok(()),
         false => Err(RequestError::Invalid(format!(
             "the state of slot {slot} does not answer {}",
@@ -53,15 +58,43 @@ fn check_selection(
 }
 
 /// Each read is of a slot that is stamped after the call, as in [`Client::wait_for_current_slot`]. With
-/// `cycle`, it is of an earlier slot if the state has dropped that cycle.
+/// `cycle`, it is of an earlier slot if the state has dropped that cycle, or if the cycle is closed and
+/// the chain is halted.
 impl Client {
+    /// Calls `read` with a current `min_slot`. A closed cycle's totals are final, so after a timeout it
+    /// also calls `read` without one.
+    async fn read_selection<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        cycle: Option<u64>,
+        read: impl Fn(Option<Slot>) -> F,
+    ) -> Result<T, Error> {
+        let read_current = async { read(Some(self.wait_for_current_slot().await?)).await };
+        let read_closed = async {
+            sleep(CURRENT_STATE_TIMEOUT.min(self.pool.read_timeout / 2)).await;
+            read(None).await
+        };
+        tokio::select! {
+            result = read_current => result,
+            Ok(value) = read_closed, if cycle.is_some() => Ok(value),
+        }
+    }
+
     /// Returns the verified caps and totals of `member`. It needs the role of that member, or auditor.
     pub async fn fetch_account(
         &self,
         member: MemberId,
         cycle: Option<u64>,
     ) -> Result<AccountProof, Error> {
-        let (pool, min_slot) = (&self.history_pool, self.wait_for_current_slot().await?);
+        (self.read_selection(cycle, |min_slot| self.read_account(member, min_slot, cycle))).await
+    }
+
+    async fn read_account(
+        &self,
+        member: MemberId,
+        min_slot: Option<Slot>,
+        cycle: Option<u64>,
+    ) -> Result<AccountProof, Error> {
+        let pool = &self.history_pool;
         let path = &format!(
             "/v1/members/{member}/account?{}",
             build_query(min_slot, cycle)
@@ -106,7 +139,15 @@ impl Client {
     /// # Errors
     /// [`Error::NoAccount`] if the network has no settlement agent.
     pub async fn fetch_settlement_state(&self, cycle: Option<u64>) -> Result<ProvedState, Error> {
-        let (pool, min_slot) = (&self.history_pool, self.wait_for_current_slot().await?);
+        (self.read_selection(cycle, |min_slot| self.read_state(min_slot, cycle))).await
+    }
+
+    async fn read_state(
+        &self,
+        min_slot: Option<Slot>,
+        cycle: Option<u64>,
+    ) -> Result<ProvedState, Error> {
+        let pool = &self.history_pool;
         let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
         let request_state = async |endpoint: EndpointIndex| {
             let body = pool.connections[endpoint].get_binary(path).await?;
@@ -252,7 +293,7 @@ mod tests {
             (10, Some(5), true),
             (10, None, true),
         ] {
-            let result = check_selection((Slot(slot), &cycles), (Slot(10), cycle));
+            let result = check_selection((Slot(slot), &cycles), (Some(Slot(10)), cycle));
             assert_eq!(result.is_ok(), is_answer, "slot {slot}, cycle {cycle:?}");
         }
     }

@@ -2,6 +2,7 @@
 
 pub mod blocks;
 mod export;
+mod file_verifier;
 pub mod positions;
 pub mod reconcile;
 pub mod settlement;
@@ -90,17 +91,21 @@ impl OfflineArguments {
 
     /// Returns the genesis with the stored configurations. It also works on a stopped devnet.
     pub fn load_verifier(&self) -> Result<Arc<ProofVerifier>> {
-        let devnet = &self.network.devnet;
-        let (genesis, state_directory) = match (&self.genesis, &self.network.config) {
-            (Some(path), _) => (Genesis::load(path)?, get_default_state_directory()),
+        let genesis = match (&self.genesis, &self.network.config) {
+            (Some(path), _) => Genesis::load(path)?,
             (None, Some(path)) => return Ok(Network::from_config_file(path)?.verifier),
-            (None, None) => (
-                Genesis::load(devnet.join("genesis.json"))
-                    .context("pass --genesis FILE, --devnet DIR or --config FILE")?,
-                devnet.join(LOCAL_STATE_DIRECTORY),
-            ),
+            (None, None) => Genesis::load(self.network.devnet.join("genesis.json"))
+                .context("pass --genesis FILE, --devnet DIR or --config FILE")?,
         };
-        Ok(ProofVerifier::open(genesis, &state_directory)?.into())
+        Ok(ProofVerifier::open(genesis, &self.get_state_directory())?.into())
+    }
+
+    /// Returns the state directory of a run without --config.
+    fn get_state_directory(&self) -> PathBuf {
+        match self.genesis {
+            Some(_) => get_default_state_directory(),
+            None => self.network.devnet.join(LOCAL_STATE_DIRECTORY),
+        }
     }
 }
 

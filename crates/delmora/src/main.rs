@@ -70,7 +70,7 @@ enum Command {
     Statement(banking::statement::Arguments),
     /// Exports or follows verified blocks.
     Blocks(banking::blocks::Arguments),
-    /// Totals a slot or time range per member and currency, or compares it with a bank's file.
+    /// Totals a slot or time range per member and currency, or compares it with a bank's file. Repeat it to resume after an interruption.
     Reconcile(banking::reconcile::Arguments),
     /// Prints the certified net positions of a settlement cycle, without reading blocks.
     Positions(banking::positions::Arguments),

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use delmora_banking::verify::ChainSource;
-use delmora_storage::{ArchiveReader, ColdStoreConfig};
+use delmora_client::ProofVerifier;
+use delmora_storage::{ArchiveReader, ColdStoreConfig, ProofStore};
 use delmora_types::{Genesis, Slot};
 use url::Url;
 
@@ -31,13 +32,18 @@ pub fn open_archive(
     let read_block = move |slot| Ok(reader.read_block(slot)?);
     Ok(ChainSource::from_archive(
         data_directory,
-        genesis,
         last_slot,
         read_block,
     ))
 }
 
-/// Requires an intact permanent log in `data_directory`, whose blocks are verified.
+/// Verifies the configuration proofs of `data_directory`, and adds them to `verifier`.
+pub fn add_stored_proofs(verifier: &ProofVerifier, data_directory: &Path) -> Result<()> {
+    let proofs = ProofStore::open(data_directory)?.list_proofs(0, usize::MAX);
+    verifier.add_proofs(&proofs).context("configurations/")
+}
+
+/// Requires an intact permanent log in `data_directory`. It trusts the blocks, which the caller must verify.
 pub fn verify_permanent_log(
     genesis: &Genesis,
     data_directory: &Path,

@@ -3,9 +3,9 @@
 use delmora_types::mutation::WindowMutation;
 use delmora_types::settlement::{CapCheck, SettlementState};
 use delmora_types::{
-    Block, ChainState, Decisions, ExecutedBlock, Fingerprints, Header, IdRules, IdentityState,
-    ImportedId, IndexEntry, IndexUpdate, Marker, Outcome, Slot, TransferIndex, TransferKey,
-    TransferRef,
+    Block, BlockHashes, ChainState, Decisions, ExecutedBlock, Fingerprints, Header, IdRules,
+    IdentityState, ImportedId, IndexEntry, IndexUpdate, Marker, Outcome, Slot, TransferIndex,
+    TransferKey, TransferRef,
 };
 use hashbrown::HashTable;
 
@@ -224,9 +224,20 @@ pub fn execute_block<I: TransferIndex + ?Sized>(
     block: &Block,
     index: &I,
 ) -> Result<ExecutedBlock, I::Error> {
+    execute_hashed_block(state, block, None, index)
+}
+
+/// Implements [`execute_block`]. `hashes` save time, and change no result.
+pub fn execute_hashed_block<I: TransferIndex + ?Sized>(
+    state: &ChainState,
+    block: &Block,
+    hashes: Option<&BlockHashes>,
+    index: &I,
+) -> Result<ExecutedBlock, I::Error> {
     let prepare = |rules| Executor::read_entries(state, rules, block, index);
     state.apply_block(
         block,
+        hashes,
         prepare,
         |(mut executor, candidates), fingerprints| {
             let mut outcomes = Vec::with_capacity(candidates.len());

@@ -8,6 +8,6 @@ mod decision;
 mod legacy;
 mod memory_ledger;
 
-pub use block::execute_block;
+pub use block::{execute_block, execute_hashed_block};
 pub use decision::{classify_post_dating, decide_transfer, get_validity_ms};
 pub use memory_ledger::MemoryLedger;

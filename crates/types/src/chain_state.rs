@@ -1,5 +1,6 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
+use std::borrow::Cow;
 use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,8 +18,8 @@ use crate::parallel::Workers;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
 use crate::settlement::{SettlementState, StoredSettlement};
 use crate::{
-    AbsenceClaim, AbsenceRules, Block, ChainLink, CommitCertificate, Configuration, Error,
-    ExecutionRecord, ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header,
+    AbsenceClaim, AbsenceRules, Block, BlockHashes, ChainLink, CommitCertificate, Configuration,
+    Error, ExecutionRecord, ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header,
     HistoryQuery, IdRules, IdentityState, IndexEntry, IndexUpdate, LeaderSchedule, MemberId,
     Outcome, PermanentLog, PermanentRecord, PostDatedTimes, Result, Slot, SlotCommitment,
     StatementHead, StatementTree, codec,
@@ -500,10 +501,11 @@ impl ChainState {
 
     /// Returns the effects of the valid `block` of the next slot, and changes nothing. `prepare` gets
     /// the slot's rules, and runs while the transfers are hashed. `decide` gets its result and the
-    /// fingerprints of each batch.
+    /// fingerprints of each batch. `hashes` only save time.
     pub fn apply_block<P, E>(
         &self,
         block: &Block,
+        hashes: Option<&BlockHashes>,
         prepare: impl FnOnce(IdRules) -> Result<P, E>,
         decide: impl FnOnce(P, &[Vec<Fingerprints>]) -> Decisions,
     ) -> Result<ExecutedBlock, E> {
@@ -515,11 +517,15 @@ impl ChainState {
             rules => rules,
         };
         let workers = Workers::for_bytes(block.get_byte_size());
-        let (prepared, fingerprints) =
-            workers.join_tasks(|| prepare(rules), || rules.list_fingerprints(block));
+        let hashes = hashes.filter(|hashes| hashes.block_hash == block.get_block_hash());
+        let list_fingerprints = || {
+            (hashes.and_then(|hashes| hashes.find_fingerprints(rules)))
+                .map_or_else(|| rules.list_fingerprints(block).into(), Cow::Borrowed)
+        };
+        let (prepared, fingerprints) = workers.join_tasks(|| prepare(rules), list_fingerprints);
         let decisions = decide(prepared?, &fingerprints);
         Ok(self.append_outcomes(
-            block,
+            (block, hashes),
             (governance, operations),
             decisions,
             (rules, &fingerprints),
@@ -541,7 +547,7 @@ impl ChainState {
                 .copied()
                 .collect(),
         };
-        let executed = self.apply_block(block, |_| Ok::<_, Error>(()), |(), _| decisions)?;
+        let executed = self.apply_block(block, None, |_| Ok::<_, Error>(()), |(), _| decisions)?;
         let computed = executed.state.get_link();
         ensure!(
             computed == *link,
@@ -577,7 +583,7 @@ impl ChainState {
 
     fn append_outcomes(
         &self,
-        block: &Block,
+        (block, hashes): (&Block, Option<&BlockHashes>),
         (governance, operations): (Governance, Vec<Operation>),
         Decisions {
             outcomes,
@@ -620,8 +626,12 @@ impl ChainState {
                 identity.execute_records(self.get_configuration(), block);
                 identity.append_block(block, &outcomes, &extensions, &updates)
             };
-            let hash_updates =
-                || has_summary.then(|| IndexUpdate::compute_list_hash(&updates, salt));
+            let hash_updates = || {
+                has_summary.then(|| {
+                    (hashes.and_then(|hashes| hashes.find_index_hash(&updates, has_salt)))
+                        .unwrap_or_else(|| IndexUpdate::compute_list_hash(&updates, salt))
+                })
+            };
             let (hash, record) = workers.join_tasks(hash_updates, update_identity);
             (updates, hash, record)
         };
@@ -630,7 +640,8 @@ impl ChainState {
             let accounts = state.settle_block((block, &outcomes), &operations, starts_ms);
             if has_summary {
                 state.statements.add_members(latest.get_members());
-                (state.statements).append_block(block, &outcomes, salt, accounts);
+                let steps = hashes.and_then(|hashes| hashes.find_steps(&outcomes));
+                (state.statements).append_block((block, &outcomes), steps, salt, accounts);
             }
         };
         let ((index_updates, index_hash, permanent_record), ()) =

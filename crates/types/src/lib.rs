@@ -8,6 +8,7 @@ pub mod api;
 mod attestation;
 mod batch;
 mod block;
+mod block_hashes;
 mod block_json;
 mod bundle;
 mod certificate;
@@ -65,6 +66,7 @@ pub use absence_rules::{AbsenceCheck, AbsenceRules};
 pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
 pub use batch::{Batch, IdRange};
 pub use block::{Block, Header, Manifest};
+pub use block_hashes::BlockHashes;
 pub use bundle::{BundleHeader, UnsignedBundle};
 pub use certificate::{
     CertifiedBlock, ChainProof, Checkpoint, CommitCertificate, ExecutionCertificate,

@@ -320,26 +320,50 @@ impl StatementTree {
         }
     }
 
+    /// Returns the index of each head that `block` extends, with `map_step` of that index and its step.
+    fn map_steps<R: Send>(
+        &self,
+        block: &Block,
+        outcomes: &[Outcome],
+        map_step: impl Fn(usize, StatementStep) -> R + Send + Sync,
+    ) -> Vec<(usize, R)> {
+        let header = block.get_header();
+        let (body_hashes, ranges) = self.group_body_hashes(block, outcomes);
+        let map_range = |(index, range): &(usize, Range<usize>)| {
+            let hashes = body_hashes[range.clone()].iter().map(|hash| **hash);
+            let step = StatementStep::new(header.slot, header.timestamp_ms, hashes);
+            (*index, map_step(*index, step))
+        };
+        Workers::for_bytes(block.get_byte_size()).map_items(&ranges, map_range)
+    }
+
+    pub(crate) fn compute_steps(&self, block: &Block, outcomes: &[Outcome]) -> BlockSteps {
+        BlockSteps {
+            head_count: self.heads.len(),
+            steps: self.map_steps(block, outcomes, |_, step| step),
+        }
+    }
+
+    /// `steps` are those of `block` and `outcomes`, if they are known.
     /// `salt` is [`Block::compute_salt`] from protocol version 3 on. `accounts` are all accounts'
     /// hashes after the block, and the indexes of those that are new or changed.
     pub(crate) fn append_block(
         &mut self,
-        block: &Block,
-        outcomes: &[Outcome],
+        (block, outcomes): (&Block, &[Outcome]),
+        steps: Option<&BlockSteps>,
         salt: Option<Hash>,
         accounts: Option<(Arc<Vec<Hash>>, Vec<usize>)>,
     ) {
-        let header = block.get_header();
-        let (body_hashes, ranges) = self.group_body_hashes(block, outcomes);
-        let build_head = |(index, range): &(usize, Range<usize>)| {
-            let hashes = body_hashes[range.clone()].iter().map(|hash| **hash);
-            let step = StatementStep::new(header.slot, header.timestamp_ms, hashes);
-            self.heads[*index].1.append_step(&step)
+        let build_head = |index: usize, step| self.heads[index].1.append_step(&step);
+        // No member is ever removed, so equally many heads have the same indexes.
+        let heads = match steps.filter(|steps| steps.head_count == self.heads.len()) {
+            Some(steps) => Vec::from_iter(
+                (steps.steps.iter()).map(|&(index, step)| (index, build_head(index, step))),
+            ),
+            None => self.map_steps(block, outcomes, build_head),
         };
-        let heads: Vec<_> =
-            Workers::for_bytes(block.get_byte_size()).map_items(&ranges, build_head);
-        let mut changed_indexes = Vec::from_iter(ranges.iter().map(|(index, _)| *index));
-        (changed_indexes.iter().zip(heads)).for_each(|(index, head)| self.heads[*index].1 = head);
+        let mut changed_indexes = Vec::from_iter(heads.iter().map(|(index, _)| *index));
+        (heads.into_iter()).for_each(|(index, head)| self.heads[index].1 = head);
         if let Some((account_hashes, indexes)) = accounts {
             self.account_hashes = account_hashes;
             if changed_indexes != indexes {
@@ -359,6 +383,12 @@ impl StatementTree {
         self.salt_seed = Some(seed);
         self.rebuild_tree();
     }
+}
+
+/// The steps that one block adds, each with the index of its head.
+pub(crate) struct BlockSteps {
+    head_count: usize,
+    steps: Vec<(usize, StatementStep)>,
 }
 
 /// Where a block holds one transfer of a member's statement.

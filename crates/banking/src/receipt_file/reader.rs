@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::print_diagnostic;
 use memchr::memmem;
 use serde::de::IgnoredAny;
@@ -15,26 +16,52 @@ use crate::output::BUFFER_BYTES;
 const MAX_LINE_BYTES: usize = 2 * MAX_SHARED_BYTES + MAX_CARRIED_BYTES;
 pub(crate) const LINE_PREFIX: &[u8] = b"{\"version\":";
 
-/// Yields the lines that are not blank, each with its number and its line ending.
+/// Where a line starts.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LinePosition {
+    pub number: u64,
+    pub offset: u64,
+}
+
+impl LinePosition {
+    pub const FIRST: Self = Self {
+        number: 1,
+        offset: 0,
+    };
+}
+
+/// Yields the lines that are not blank, each with its position and its line ending. `file` is at `next`.
+pub(crate) fn iter_located_lines(
+    file: impl Read,
+    mut next: LinePosition,
+    max_line_bytes: usize,
+) -> impl Iterator<Item = Result<(LinePosition, Vec<u8>)>> {
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, file);
+    let mut read_line = move || {
+        let (mut line, position) = (Vec::new(), next);
+        let byte_count = (&mut reader)
+            .take(max_line_bytes as u64)
+            .read_until(b'\n', &mut line)?;
+        next.number += 1;
+        next.offset += byte_count as u64;
+        ensure!(
+            byte_count < max_line_bytes,
+            "line {} exceeds the limit of {max_line_bytes} bytes",
+            position.number
+        );
+        Ok((byte_count > 0).then_some((position, line)))
+    };
+    std::iter::from_fn(move || read_line().transpose())
+        .filter(|item| !matches!(item, Ok((_, line)) if line.trim_ascii().is_empty()))
+}
+
+/// Like [`iter_located_lines`], from the start and with line numbers.
 pub(crate) fn iter_lines(
     file: impl Read,
     max_line_bytes: usize,
 ) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
-    let mut reader = BufReader::with_capacity(BUFFER_BYTES, file);
-    let mut read_line = move |number| {
-        let mut line = Vec::new();
-        let byte_count = (&mut reader)
-            .take(max_line_bytes as u64)
-            .read_until(b'\n', &mut line)?;
-        ensure!(
-            byte_count < max_line_bytes,
-            "line {number} exceeds the limit of {max_line_bytes} bytes"
-        );
-        Ok((byte_count > 0).then_some((number, line)))
-    };
-    (1..)
-        .map_while(move |number| read_line(number).transpose())
-        .filter(|item| !matches!(item, Ok((_, line)) if line.trim_ascii().is_empty()))
+    iter_located_lines(file, LinePosition::FIRST, max_line_bytes)
+        .map(|item| item.map(|(position, line)| (position.number, line)))
 }
 
 /// Yields the lines of a receipts file that are not blank, each with its number. A writer that

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{FinalizedBlock, Hash, Header, Slot, SlotProof};
 use futures_util::future::ready;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -12,14 +13,14 @@ use crate::network::Network;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 /// What a saved file states about one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct SavedSlot {
     slot: Slot,
     timestamp_ms: Option<u64>,
     digest: SlotDigest,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum SlotDigest {
     OutcomesRoot(Hash),
     Chain { block_hash: Hash, chain_hash: Hash },
@@ -34,7 +35,11 @@ impl SavedSlot {
         }
     }
 
-    pub(super) fn from_block(block: &FinalizedBlock) -> Self {
+    pub(crate) fn get_slot(self) -> Slot {
+        self.slot
+    }
+
+    pub(crate) fn from_block(block: &FinalizedBlock) -> Self {
         Self::from_header(block.block.get_header(), block.link.chain_hash)
     }
 
@@ -116,7 +121,7 @@ pub async fn confirm_saved_slots(network: &Network, saved_slots: &[SavedSlot]) -
 }
 
 /// Returns those of `saved_slots` that the validators' chain contradicts.
-pub(super) async fn find_void_slots(
+pub(crate) async fn find_void_slots(
     network: &Network,
     saved_slots: BTreeSet<SavedSlot>,
 ) -> Result<BTreeSet<SavedSlot>> {

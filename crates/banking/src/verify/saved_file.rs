@@ -1,7 +1,8 @@
 //! An export, a statement or a proof of positions that is opened once, so that it may be a pipe.
 
-use std::fs::File;
-use std::io::{Cursor, Read};
+use std::fs::{File, Metadata};
+use std::io::{Cursor, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -10,11 +11,12 @@ use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 use crate::carried_proofs::MAX_CARRIED_BYTES;
 use crate::export::EMPTY_EXPORT;
 use crate::positions::POSITIONS_PROOF_OUTPUT;
-use crate::receipt_file::iter_lines;
+use crate::receipt_file::{LinePosition, iter_lines, iter_located_lines};
 use crate::statement::{EMPTY_STATEMENT, STATEMENT_OUTPUT};
 
 /// Exceeds the size of an empty export or statement with any line ending.
 const PREFIX_BYTES: usize = 256;
+const MAX_LINE_BYTES: usize = MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES;
 
 /// What the first bytes of a [`SavedFile`] show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +66,27 @@ impl SavedFile {
     /// Yields the numbered lines.
     pub(crate) fn into_lines(self) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
         let reader = Cursor::new(self.prefix).chain(self.rest);
-        iter_lines(reader, MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES)
+        iter_lines(reader, MAX_LINE_BYTES)
+    }
+
+    /// Yields the lines from `position` on, which must be the first in a pipe.
+    pub(crate) fn into_lines_from(
+        mut self,
+        position: LinePosition,
+    ) -> Result<impl Iterator<Item = Result<(LinePosition, Vec<u8>)>>> {
+        if position != LinePosition::FIRST {
+            self.prefix.clear();
+            self.rest.seek(SeekFrom::Start(position.offset))?;
+        }
+        let reader = Cursor::new(self.prefix).chain(self.rest);
+        Ok(iter_located_lines(reader, position, MAX_LINE_BYTES))
+    }
+
+    /// Returns text that changes with the file or its content, or `None` for a pipe.
+    pub(crate) fn describe_version(&self) -> Option<String> {
+        let metadata = self.rest.metadata().ok().filter(Metadata::is_file)?;
+        let changed_at = (metadata.ctime(), metadata.ctime_nsec());
+        let (inode, byte_count) = (metadata.ino(), metadata.len());
+        Some(format!("file {inode} {byte_count} {changed_at:?}"))
     }
 }

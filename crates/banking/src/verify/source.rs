@@ -1,61 +1,54 @@
-//! Stored blocks: a validator's archive or an export.
+//! Stored blocks, in a validator's archive or an export, which are decoded and checked on all cores.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{IntoIter, sync_channel};
 
-use anyhow::{Context, Result, ensure};
-use delmora_client::ProofVerifier;
+use anyhow::{Context, Result};
+use delmora_client::{CheckedBlock, ProofVerifier};
+use delmora_types::api::EvidenceVerifier;
 use delmora_types::governance::{ConfigurationProof, Governance};
 use delmora_types::{FinalizedBlock, Genesis, Slot};
 
+use super::export_line::{Item, parse_item};
 use super::saved_file::SavedFile;
-use crate::anchors::AnchorLine;
-use crate::carried_proofs::accept_line;
-use crate::export::{BlockLine, OmittedBlock, Trailer};
+use crate::carried_proofs::add_carried_proofs;
+use crate::ordered_tasks::OrderedTasks;
 use crate::output::create_progress_bar;
+use crate::receipt_file::LinePosition;
 
-#[expect(clippy::large_enum_variant, reason = "most items are blocks")]
-pub(super) enum Item {
-    /// A block, and the omitted ones directly before it.
-    Block(FinalizedBlock, Vec<OmittedBlock>),
-    Trailer(Trailer),
-    Anchors(AnchorLine),
+/// The blocks of the slots from 1 through `last_slot`.
+#[derive(Clone)]
+pub(crate) struct Archive {
+    pub read_block: Arc<dyn Fn(Slot) -> Result<FinalizedBlock> + Send + Sync>,
+    pub last_slot: Slot,
 }
 
-enum Reader {
-    Archive {
-        read_block: Box<dyn Fn(Slot) -> Result<FinalizedBlock>>,
-        governance: Governance,
-        next_slot: Slot,
-        last_slot: Slot,
-    },
-    Export {
-        lines: Box<dyn Iterator<Item = Result<(u64, Vec<u8>)>>>,
-    },
+pub(crate) enum Storage {
+    Archive(Archive),
+    Export(SavedFile),
 }
 
 /// Consecutive blocks that are not verified yet.
 pub struct ChainSource {
     /// For messages.
     pub path: PathBuf,
-    reader: Reader,
+    pub(crate) storage: Storage,
 }
 
 impl ChainSource {
     /// Returns the blocks of the slots from 1 through `last_slot`.
     pub fn from_archive(
         path: &Path,
-        genesis: &Genesis,
         last_slot: Slot,
-        read_block: impl Fn(Slot) -> Result<FinalizedBlock> + 'static,
+        read_block: impl Fn(Slot) -> Result<FinalizedBlock> + Send + Sync + 'static,
     ) -> Self {
         Self {
             path: path.to_owned(),
-            reader: Reader::Archive {
-                read_block: Box::new(read_block),
-                governance: Governance::from_genesis(genesis),
-                next_slot: Slot(1),
+            storage: Storage::Archive(Archive {
+                read_block: Arc::new(read_block),
                 last_slot,
-            },
+            }),
         }
     }
 
@@ -63,35 +56,29 @@ impl ChainSource {
     pub fn from_export(file: SavedFile) -> Self {
         Self {
             path: file.path.clone(),
-            reader: Reader::Export {
-                lines: Box::new(file.into_lines()),
-            },
+            storage: Storage::Export(file),
         }
-    }
-
-    /// Returns whether this is an export, which ends with a trailer.
-    pub fn is_export(&self) -> bool {
-        matches!(self.reader, Reader::Export { .. })
     }
 
     /// Returns the number of slots, or 0 for an export, whose length is unknown until its end.
     pub(super) fn estimate_slot_count(&self) -> u64 {
-        match self.reader {
-            Reader::Archive { last_slot, .. } => last_slot.0,
-            Reader::Export { .. } => 0,
+        match &self.storage {
+            Storage::Archive(archive) => archive.last_slot.0,
+            Storage::Export(_) => 0,
         }
     }
 
     /// Passes each configuration proof that the blocks yield (G6) to `visit` with its number, once
     /// it is verified from `genesis`.
     pub fn visit_configuration_proofs(
-        mut self,
+        self,
         genesis: &Genesis,
         mut visit: impl FnMut(u64, &ConfigurationProof) -> Result<()>,
     ) -> Result<()> {
-        let (verifier, mut number) = (ProofVerifier::new(genesis.clone()), 0);
+        let (verifier, mut number) = (Arc::new(ProofVerifier::new(genesis.clone())), 0);
         let progress_bar = create_progress_bar(self.estimate_slot_count(), "slots");
-        while self.read_item(&verifier)?.is_some() {
+        let mut reader = ItemReader::open(self, verifier.clone(), (Slot(1), LinePosition::FIRST))?;
+        while reader.read_item()?.is_some() {
             for proof in verifier.list_proofs(number) {
                 number += 1;
                 visit(number, &proof)?;
@@ -100,72 +87,112 @@ impl ChainSource {
         }
         Ok(())
     }
+}
 
-    /// Also adds the configuration proofs that the item carries or completes to `verifier`.
-    pub(super) fn read_item(&mut self, verifier: &ProofVerifier) -> Result<Option<Item>> {
-        match &mut self.reader {
-            Reader::Archive {
-                read_block,
-                governance,
+enum Input {
+    Archive {
+        archive: Archive,
+        next_slot: Slot,
+        /// `None` after a start beyond slot 1. The verifier must then have the configurations.
+        governance: Option<Governance>,
+    },
+    Export(IntoIter<Result<(LinePosition, Vec<u8>)>>),
+}
+
+/// An item, the configuration proofs that its line carries, and that line's position.
+type Decoded = (Item, Vec<ConfigurationProof>, LinePosition);
+
+/// Yields the items of a [`ChainSource`] in order, while the following ones are decoded.
+pub(super) struct ItemReader {
+    input: Input,
+    verifier: Arc<ProofVerifier>,
+    tasks: OrderedTasks<Result<Decoded>>,
+    /// In an export, that of the last item.
+    pub line_position: LinePosition,
+}
+
+impl ItemReader {
+    /// Starts an archive at `next_slot`, and an export at `line_position`.
+    pub fn open(
+        source: ChainSource,
+        verifier: Arc<ProofVerifier>,
+        (next_slot, line_position): (Slot, LinePosition),
+    ) -> Result<Self> {
+        let input = match source.storage {
+            Storage::Archive(archive) => Input::Archive {
+                archive,
                 next_slot,
-                last_slot,
+                governance: (next_slot == Slot(1))
+                    .then(|| Governance::from_genesis(verifier.get_genesis())),
+            },
+            Storage::Export(file) => {
+                let (mut lines, (sender, receiver)) =
+                    (file.into_lines_from(line_position)?, sync_channel(2));
+                let send_lines = move || _ = lines.try_for_each(|line| sender.send(line).ok());
+                (std::thread::Builder::new().name("export-reader".into())).spawn(send_lines)?;
+                Input::Export(receiver.into_iter())
+            }
+        };
+        Ok(Self {
+            input,
+            verifier,
+            tasks: OrderedTasks::default(),
+            line_position,
+        })
+    }
+
+    /// Returns whether this is an export, which ends with a trailer.
+    pub fn is_export(&self) -> bool {
+        matches!(self.input, Input::Export(_))
+    }
+
+    /// Returns `None` at the end of the input.
+    fn start_next_task(&mut self) -> Option<()> {
+        let verifier = self.verifier.clone();
+        match &mut self.input {
+            Input::Archive {
+                archive, next_slot, ..
             } => {
-                if next_slot > last_slot {
-                    return Ok(None);
-                }
-                let block = read_block(*next_slot).with_context(|| format!("slot {next_slot}"))?;
-                verifier
-                    .add_proofs(governance.replay_block(&block).as_slice())
-                    .with_context(|| format!("slot {next_slot}"))?;
-                *next_slot = next_slot.next();
-                Ok(Some(Item::Block(block, Vec::new())))
+                let slot = Some(*next_slot).filter(|slot| *slot <= archive.last_slot)?;
+                *next_slot = slot.next();
+                let read_block = archive.read_block.clone();
+                (self.tasks).start_task(verifier.get_highest_max_block_bytes(), move || {
+                    let block = read_block(slot).with_context(|| format!("slot {slot}"))?;
+                    let item = Item::Block(CheckedBlock::new(block, &verifier), Vec::new());
+                    Ok((item, Vec::new(), LinePosition::FIRST))
+                });
             }
-            Reader::Export { lines } => {
-                let parse_line = |(number, line): (u64, Vec<u8>)| {
-                    parse_item(&line, verifier).with_context(|| format!("line {number}"))
-                };
-                lines.next().transpose()?.map(parse_line).transpose()
+            Input::Export(lines) => {
+                let line = lines.next()?;
+                let byte_count = line.as_ref().map_or(0, |(_, line)| line.len());
+                self.tasks.start_task(byte_count, move || {
+                    let (position, line) = line?;
+                    let (item, proofs) = parse_item(&line, &verifier)
+                        .with_context(|| format!("line {}", position.number))?;
+                    Ok((item, proofs, position))
+                });
             }
         }
+        Some(())
     }
-}
 
-fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
-    ensure!(
-        line.starts_with(b"{"),
-        "expected a JSON Lines export; CSV exports hold no proofs"
-    );
-    let block_error = match serde_json::from_slice(line) {
-        Ok(block) => {
-            let omitted_blocks = parse_omitted_blocks(line)?;
-            let parsed = BlockLine {
-                block: &block,
-                omitted_blocks: &omitted_blocks,
-            };
-            accept_line(line, &parsed, verifier)?;
-            return Ok(Item::Block(block, omitted_blocks));
+    /// Also adds the configuration proofs that the item carries or completes to the verifier.
+    pub fn read_item(&mut self) -> Result<Option<Item>> {
+        while !self.tasks.is_full() && self.start_next_task().is_some() {}
+        let Some((item, proofs, position)) = self.tasks.take_result().transpose()? else {
+            return Ok(None);
+        };
+        self.line_position = position;
+        add_carried_proofs(&proofs, &self.verifier)
+            .with_context(|| format!("line {}", position.number))?;
+        if let (Input::Archive { governance, .. }, Item::Block(checked, _)) =
+            (&mut self.input, &item)
+            && let Some(governance) = governance
+            && let Some(proof) = governance.replay_block(checked.get_unverified())
+        {
+            let slot = checked.get_unverified().link.slot;
+            (self.verifier.add_proofs(&[proof])).with_context(|| format!("slot {slot}"))?;
         }
-        Err(error) => error,
-    };
-    if let Ok(anchors) = serde_json::from_slice(line) {
-        return accept_line(line, &anchors, verifier).map(|()| Item::Anchors(anchors));
+        Ok(Some(item))
     }
-    match serde_json::from_slice::<Trailer>(line) {
-        Ok(trailer) => accept_line(line, &trailer, verifier).map(|()| Item::Trailer(trailer)),
-        Err(error) if line.starts_with(b"{\"export_version\"") => Err(error.into()),
-        Err(_) => Err(block_error.into()),
-    }
-}
-
-fn parse_omitted_blocks(line: &[u8]) -> Result<Vec<OmittedBlock>> {
-    #[derive(serde::Deserialize)]
-    struct Field {
-        #[serde(default)]
-        omitted_blocks: Vec<OmittedBlock>,
-    }
-    // The search is far cheaper than a second parse of every line.
-    if !str::from_utf8(line)?.contains("\"omitted_blocks\"") {
-        return Ok(Vec::new());
-    }
-    Ok(serde_json::from_slice::<Field>(line)?.omitted_blocks)
 }

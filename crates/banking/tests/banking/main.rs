@@ -1,5 +1,6 @@
 //! Transfer files, and the banking commands against a mock network.
 
+mod audits;
 mod batches;
 mod cut_files;
 mod files;
@@ -18,7 +19,7 @@ use std::sync::{Arc, LazyLock};
 
 use delmora_banking::input::{InputOptions, TransferFile};
 use delmora_banking::network::Network;
-use delmora_banking::verify::{AuditReport, ChainSource, SavedFile, audit_chains};
+use delmora_banking::verify::{AuditReport, ChainSource, ReplayMode, SavedFile, audit_chains};
 use delmora_client::mock::MockNetwork;
 use delmora_client::{ClientConfig, ProofVerifier};
 use delmora_types::{Genesis, MemberId};
@@ -60,7 +61,11 @@ fn audit_export(
     is_replay: bool,
 ) -> anyhow::Result<Vec<AuditReport>> {
     let source = ChainSource::from_export(open_saved_file(path));
-    audit_chains(verifier, vec![source], is_replay)
+    audit_chains(
+        verifier,
+        vec![source],
+        is_replay.then_some(ReplayMode::OutcomesAndSignatures),
+    )
 }
 
 fn create_verifier(genesis: &Genesis) -> Arc<ProofVerifier> {

@@ -303,8 +303,14 @@ async fn a_comparison_matches_a_renewal_but_no_payment_before_the_date() {
         fixture.parse_file(&(text + "RENT,1,5,EUR\n"), 50, None),
         Vec::new(),
     );
-    let comparison =
-        Comparison::new(&fixture.network, &file, MemberId(0), false, &mut output).unwrap();
+    let comparison = Comparison::new(
+        &fixture.network.get_configuration(),
+        &file,
+        MemberId(0),
+        false,
+        &mut output,
+    )
+    .unwrap();
     let range = Range {
         from_slot: Some(Slot(1)),
         ..Range::default()

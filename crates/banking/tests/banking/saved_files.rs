@@ -369,7 +369,14 @@ async fn a_csv_statement_matches_whatever_text_it_escapes() {
     };
     let file = TransferFile::parse(&csv, &mock.keys.genesis, &options).unwrap();
     let mut differences = Vec::new();
-    let comparison = Comparison::new(&network, &file, MemberId(0), true, &mut differences).unwrap();
+    let comparison = Comparison::new(
+        &network.get_configuration(),
+        &file,
+        MemberId(0),
+        true,
+        &mut differences,
+    )
+    .unwrap();
     let result = reconcile_member(&network, MemberId(0), range, Some(comparison))
         .await
         .unwrap();

@@ -159,8 +159,14 @@ async fn a_comparison_finds_missing_extra_and_different_transfers() {
             parse_text(network.verifier.get_genesis(), &text),
             Vec::new(),
         );
-        let comparison =
-            Comparison::new(&network, &file, MemberId(0), includes_incoming, &mut csv).unwrap();
+        let comparison = Comparison::new(
+            &network.get_configuration(),
+            &file,
+            MemberId(0),
+            includes_incoming,
+            &mut csv,
+        )
+        .unwrap();
         let ComparisonCounts {
             matched,
             missing,
@@ -189,7 +195,14 @@ async fn the_date_option_of_a_comparison_does_not_apply_to_incoming_rows() {
     let text = format!("{HEADER}A,0,1,5,EUR,\nD,1,0,5,EUR,\n").replace("remittance", "date");
     let file = TransferFile::parse(text.as_bytes(), &mock.keys.genesis, &options).unwrap();
     let mut csv = Vec::new();
-    let comparison = Comparison::new(&network, &file, MemberId(0), true, &mut csv).unwrap();
+    let comparison = Comparison::new(
+        &network.get_configuration(),
+        &file,
+        MemberId(0),
+        true,
+        &mut csv,
+    )
+    .unwrap();
     let result = reconcile_range(&network, Range::default(), Some(comparison)).await;
     let counts = result.unwrap().comparison.unwrap();
     assert_eq!((counts.matched, counts.missing, counts.extra), (1, 1, 1));
@@ -213,8 +226,14 @@ async fn a_csv_export_lists_applied_transfers_without_formulas() {
     let file =
         TransferFile::parse(csv.as_bytes(), network.verifier.get_genesis(), &options).unwrap();
     let mut differences = Vec::new();
-    let comparison =
-        Comparison::new(&network, &file, MemberId(0), false, &mut differences).unwrap();
+    let comparison = Comparison::new(
+        &network.get_configuration(),
+        &file,
+        MemberId(0),
+        false,
+        &mut differences,
+    )
+    .unwrap();
     let result = reconcile_range(&network, Range::default(), Some(comparison))
         .await
         .unwrap();
@@ -306,7 +325,7 @@ async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
     let create_archive = |blocks: &[FinalizedBlock]| {
         let (blocks, last_slot) = (blocks.to_vec(), Slot(blocks.len() as u64));
         let read_block = move |slot: Slot| Ok(blocks[slot.0 as usize - 1].clone());
-        ChainSource::from_archive("data".as_ref(), genesis, last_slot, read_block)
+        ChainSource::from_archive("data".as_ref(), last_slot, read_block)
     };
     let mut blocks = Vec::new();
     for slot in (1..=12).map(Slot) {
@@ -314,7 +333,7 @@ async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
     }
     let audit_with = |other: &[FinalizedBlock]| {
         let sources = vec![create_archive(&blocks), create_archive(other)];
-        audit_chains(&create_verifier(genesis), sources, false)
+        audit_chains(&create_verifier(genesis), sources, None)
     };
     let reports = audit_with(&blocks[..5]).unwrap();
     assert_eq!(

@@ -175,8 +175,14 @@ async fn a_member_reconciles_a_time_range_and_its_csv_statement_without_blocks()
         (Range::default(), 1, "1,EUR,1,30,2,504,474,4.74\n"),
     ] {
         let (mut differences, mut positions) = (Vec::new(), Vec::new());
-        let comparison =
-            Comparison::new(&network, &file, MemberId(1), true, &mut differences).unwrap();
+        let comparison = Comparison::new(
+            &network.get_configuration(),
+            &file,
+            MemberId(1),
+            true,
+            &mut differences,
+        )
+        .unwrap();
         let result = reconcile_member(&network, MemberId(1), range, Some(comparison))
             .await
             .unwrap();

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use delmora_banking::export::{Coverage, ExportFormat};
-use delmora_banking::output::{OutputFile, OutputKind};
+use delmora_banking::output::{OutputFile, OutputKind, has_csv_extension};
 use delmora_banking::range::Range;
 use delmora_types::print_diagnostic;
 use tokio::signal::unix::{SignalKind, signal};
@@ -70,9 +70,8 @@ impl ExportArguments {
             waits_for_anchors: self.output.is_some() || can_save_output(stdout().as_fd()),
             ..self.range.into_range(self.follow)
         };
-        let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))
-            .is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
-        let (format, kind) = match (self.format, has_csv_extension) {
+        let is_csv_name = self.output.as_deref().is_some_and(has_csv_extension);
+        let (format, kind) = match (self.format, is_csv_name) {
             (Some(Format::Csv), _) | (None, true) => (ExportFormat::Csv, csv_kind),
             _ => (ExportFormat::JsonLines, json_kind),
         };

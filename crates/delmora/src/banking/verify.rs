@@ -1,25 +1,22 @@
 //! `delmora verify`.
 
-use std::cell::OnceCell;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Arg, Args};
 use delmora_banking::export::ExportFormat;
 use delmora_banking::input::TransferFile;
-use delmora_banking::network::Network;
 use delmora_banking::output::OutputFile;
 use delmora_banking::positions::CyclePositions;
 use delmora_banking::verify::{
-    ChainSource, PaymentStatus, SavedFile, SavedFileKind, SavedSlot, StatementReport, audit_chains,
-    confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts, confirm_saved_slots,
-    verify_receipts, verify_statement,
+    ChainSource, PaymentStatus, ReplayMode, SavedFile, SavedFileKind, SavedSlot, StatementReport,
+    audit_chains, confirm_receipts, verify_receipts, verify_statement,
 };
-use delmora_client::ProofVerifier;
-use delmora_types::{print_diagnostic, print_line};
+use delmora_types::{Genesis, print_diagnostic, print_line};
 
+use super::file_verifier::FileVerifier;
 use super::verify_validators::print_validator_checks;
 use super::{InputArguments, OfflineArguments, run_until_interrupt};
 use crate::stored_archive::{open_archive, verify_permanent_log};
@@ -41,9 +38,12 @@ pub struct Arguments {
         conflicts_with = "paths"
     )]
     output: Option<PathBuf>,
-    /// Also checks every transfer's signature and recomputes the outcomes, with every id in memory.
+    /// Also checks every transfer's signature and recomputes the outcomes. The ids go to temporary files in TMPDIR [default: /var/tmp].
     #[arg(long, requires = "paths", conflicts_with_all = ["receipts", "unpaid"])]
     replay: bool,
+    /// Replays without checking the transfers' signatures. Certificates are still checked.
+    #[arg(long, requires = "replay", conflicts_with_all = ["receipts", "unpaid"])]
+    skip_signatures: bool,
     /// The validators' cold store, for blocks that have left their data directories: once, or once for each directory. S3 settings come from AWS_* variables.
     #[arg(long, value_name = "URL", requires = "paths", conflicts_with_all = ["receipts", "unpaid"])]
     cold_store: Vec<url::Url>,
@@ -70,72 +70,6 @@ fn restrict_argument(argument: Arg) -> Arg {
             (argument.requires("unpaid")).conflicts_with_all(["receipts", "replay", "cold_store"])
         }
         _ => argument,
-    }
-}
-
-/// Verifies saved files offline, and asks validators about what their signatures do not prove.
-struct FileVerifier {
-    verifier: Arc<ProofVerifier>,
-    offline: OfflineArguments,
-    /// The config file is read once, so that it may be a pipe.
-    network: OnceCell<Network>,
-}
-
-impl FileVerifier {
-    fn new(offline: OfflineArguments) -> Result<Self> {
-        let network = OnceCell::new();
-        let verifier = match offline.network.config {
-            Some(_) => {
-                let loaded = offline.network.load_network()?;
-                network.get_or_init(|| loaded).verifier.clone()
-            }
-            None => offline.load_verifier()?,
-        };
-        Ok(Self {
-            verifier: verifier.create_file_verifier().into(),
-            offline,
-            network,
-        })
-    }
-
-    fn load_network(&self) -> Result<&Network> {
-        if let Some(network) = self.network.get() {
-            return Ok(network);
-        }
-        let loaded = self.offline.network.load_network()?;
-        Ok(self.network.get_or_init(|| loaded))
-    }
-
-    /// Requires that the file at `path` belongs to the validators' chain.
-    fn confirm_chain(&self, path: &Path, saved_slots: &[SavedSlot]) -> Result<()> {
-        let network = self.load_network()?;
-        run_until_interrupt(confirm_saved_slots(network, saved_slots), "interrupted")
-            .with_context(|| path.display().to_string())
-    }
-
-    /// Call it before a result is reported.
-    fn confirm_ended_sets(&self) -> Result<()> {
-        let hashes = self.verifier.take_unconfirmed_hashes();
-        let roots = self.verifier.take_unconfirmed_roots();
-        let Some((slot, _)) = hashes.first().or(roots.first()) else {
-            return Ok(());
-        };
-        let cause = format!(
-            "the proof of slot {slot} has only f + 1 signatures of a validator set that has ended"
-        );
-        ensure!(
-            self.offline.genesis.is_none(),
-            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the proofs with which such receipts verify offline"
-        );
-        let confirm_hashes = || {
-            let network = self.load_network()?;
-            let work = async {
-                confirm_chain_hashes(network, hashes).await?;
-                confirm_outcomes_roots(network, roots).await
-            };
-            run_until_interrupt(work, "interrupted")
-        };
-        confirm_hashes().with_context(|| format!("{cause}, and validators did not confirm it"))
     }
 }
 
@@ -181,6 +115,23 @@ impl Inputs {
     }
 }
 
+/// Starts the check of the permanent log of each directory in `paths`, so that it runs beside that of the blocks.
+fn start_log_checks(
+    genesis: &Genesis,
+    paths: &[PathBuf],
+    cold_store_urls: &[url::Url],
+) -> Vec<Option<JoinHandle<Result<()>>>> {
+    let mut cold_store_urls = cold_store_urls.iter().cycle();
+    let start_check = |path: &PathBuf| {
+        path.is_dir().then(|| {
+            let (genesis, path) = (genesis.clone(), path.clone());
+            let url = cold_store_urls.next().cloned();
+            std::thread::spawn(move || verify_permanent_log(&genesis, &path, url.as_ref()))
+        })
+    };
+    paths.iter().map(start_check).collect()
+}
+
 pub fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.paths.is_empty() && arguments.receipts.is_none() {
         return print_validator_checks(&arguments.offline.network);
@@ -223,7 +174,12 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         })
         .collect::<Result<Vec<_>>>()?;
     let paths = Vec::from_iter(chains.iter().map(|source| source.path.clone()));
-    let reports = audit_chains(&files.verifier, chains, arguments.replay)?;
+    let log_checks = start_log_checks(files.verifier.get_genesis(), &paths, &arguments.cold_store);
+    let replay_mode = arguments.replay.then_some(match arguments.skip_signatures {
+        true => ReplayMode::Outcomes,
+        false => ReplayMode::OutcomesAndSignatures,
+    });
+    let reports = audit_chains(&files.verifier, chains, replay_mode)?;
     files.confirm_ended_sets()?;
     let has_config = files.offline.network.config.is_some();
     for (path, report) in &statement_reports {
@@ -232,15 +188,14 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         print_line!("{}", describe_statement(path, report));
     }
-    let mut cold_store_urls = arguments.cold_store.iter().cycle();
-    for (path, report) in paths.iter().zip(reports) {
+    for ((path, report), log_check) in paths.iter().zip(reports).zip(log_checks) {
         // Operators verify data directories while no validator runs.
         if has_config && !path.is_dir() {
             files.confirm_chain(path, report.last_saved_slot.as_slice())?;
         }
         print_line!("{}: verified {}", path.display(), report.coverage);
-        if path.is_dir() {
-            verify_permanent_log(files.verifier.get_genesis(), path, cold_store_urls.next())?;
+        if let Some(thread) = log_check {
+            (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
             print_line!(
                 "  checked the blocks and the permanent log, not wal/, index/ or configurations/"
             );
@@ -291,12 +246,7 @@ fn build_statement_report(
         let Some((path, input)) = unpaid else {
             return Ok(Vec::new());
         };
-        let network = (files.offline.genesis.is_none()).then(|| files.load_network().ok());
-        let options = input.into_member_options(
-            network
-                .flatten()
-                .and_then(|network| network.get_default_member()),
-        );
+        let options = input.into_member_options(files.find_default_member());
         Ok(TransferFile::read(&path, &verifier.get_configuration(), &options)?.rows)
     };
     let name = file.path.display().to_string();

@@ -203,4 +203,30 @@ fn cycles_close_under_load_and_kills_and_their_positions_equal_the_blocks() {
         }
     }
     assert_fails_with(directory, "positions --cycle 9", "the open one is 4");
+    let [from, to] = cycle_slots[0];
+    let expected = run_successfully(directory, "positions --cycle 1 --output cycle.csv");
+    assert_eq!(
+        std::fs::read_to_string(directory.join("cycle.csv")).unwrap(),
+        expected
+    );
+    run_successfully(directory, &format!("blocks --to {to} --output cycle.jsonl"));
+    let third = run_successfully(directory, "positions --cycle 3");
+
+    // The chain halts.
+    (list_pids(&devnet)[1..3].iter()).for_each(|pid| send_signal(*pid, Signal::SIGKILL));
+    for arguments in [
+        "positions --cycle 1 --timeout 10",
+        "reconcile cycle.jsonl --genesis devnet/genesis.json",
+        &format!("reconcile devnet/validator-1/data --from {from} --to {to}"),
+    ] {
+        assert_eq!(run_successfully(directory, arguments), expected);
+    }
+    assert_eq!(
+        run_successfully(directory, "positions --cycle 3 --timeout 10"),
+        third
+    );
+    run_successfully(directory, "positions --cycle 2 --member 1 --timeout 10");
+    let open = build_command(directory, "positions --cycle 4 --timeout 3").output();
+    assert_eq!(open.unwrap().status.code(), Some(3));
+    run_successfully(directory, "verify devnet/validator-1/data --replay");
 }

@@ -1,6 +1,6 @@
 //! A chain that checks the stored forms of every block that it executes.
 
-use delmora_execution::MemoryLedger;
+use delmora_execution::{MemoryLedger, execute_hashed_block};
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::governance::{Change, GovernanceRecord, Operation};
 use delmora_types::*;
@@ -159,12 +159,27 @@ impl Chain {
             block_hash,
             signatures,
         };
+        let index = self.ledger.index.clone();
         let finalized = self
             .ledger
             .append_block(CertifiedBlock { block, certificate });
 
         let (state, replayed) = (&self.ledger.state, parent.replay_block(&finalized).unwrap());
         assert_eq!(replayed.state, *state);
+        // Hashes for false outcomes, or from the genesis state, must change no result.
+        let mut falsified = finalized.clone();
+        falsified.outcomes.reverse();
+        for (stated, earlier) in [
+            (&finalized, &parent),
+            (&falsified, &parent),
+            (&finalized, &ChainState::from_genesis(genesis)),
+        ] {
+            let hashes =
+                BlockHashes::compute(stated, earlier.get_id_rules(), earlier.get_statements());
+            let Ok(executed) =
+                execute_hashed_block(&parent, &finalized.block, Some(&hashes), &index);
+            assert_eq!(executed.state, *state);
+        }
         assert_eq!(
             FinalizedBlock::decode(&finalized.encode()).unwrap(),
             finalized

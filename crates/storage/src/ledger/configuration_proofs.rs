@@ -108,7 +108,7 @@ impl ProofStore {
     }
 
     /// Returns consecutive proofs, from that of configuration `after + 1`.
-    pub(super) fn list_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
+    pub fn list_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
         let proofs = self.proofs.read();
         (after..u64::MAX)
             .map_while(|previous| proofs.get(&(previous + 1)).cloned())
