@@ -49,6 +49,20 @@ The wrapper costs about 0.1 us a signature (3.81 ms for the backend, 3.90 ms thr
 Caching decompressed keys was planned and dropped: the batch interface takes only key bytes, and decompresses each
 distinct key once per call. Going lower means larger batches or curve arithmetic of our own.
 
+Two later attempts, on an AMD EPYC with AVX-512 beside compilers:
+
+- **Small batches are split** (kept). For up to 384 points commonware builds 5 kB of tables for each, up to 2 MB, and a validator's caches are cold. In `healthy` with bundles on 48 validators, the jobs' signatures took
+  0.53 of the ledger thread's CPU time, which serves as the control. In equations of at most 24, 48 and 72 signatures they took 0.47, 0.47 and 0.40, in one run each. That is 1 to 2% of a validator.
+- **Decompressed keys for zebra's path** (removed). Its batch takes only key bytes, so this needed the batch equation of ZIP-215 in 30 lines on `curve25519-dalek`. It passed `tests/zip215.rs`, but every block's validity would rest on cryptography of our own.
+  The gain that we forgo was about 3% of a validator in `healthy`, and in us for each signature, alternately:
+
+| Signatures, keys | zebra | Decompressed keys |
+|---|---|---|
+| 67, 67 | 26.8, 28.6, 26.9 | 23.1, 22.6, 22.2 |
+| 300, 200 | 16.1, 15.6, 15.7 | 12.8, 12.9, 12.6 |
+| 2,000, 2,000 | 17.4, 16.8, 16.9 | 12.4, 12.3, 12.1 |
+| 3,750, 200 | 8.5, 8.3, 8.6 | 8.1, 8.0, 8.2 |
+
 ## Hashing
 
 `Batch::decode` computes seven SHA-256 blocks for a 200-byte transfer: three for the body, two for the leaf and two

@@ -1,7 +1,6 @@
 //! Ed25519 signing and ZIP-215 verification.
 
 mod backend;
-mod cached_keys;
 
 use std::fmt;
 use std::sync::Arc;

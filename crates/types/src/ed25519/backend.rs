@@ -10,7 +10,6 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
 
-use super::cached_keys;
 use crate::{PublicKey, Signature};
 
 /// Below this size, verifying each signature alone is faster than one batch equation.
@@ -39,7 +38,7 @@ pub struct SignedMessage<'a> {
 pub enum Backend {
     /// `commonware-cryptography-curve25519`, the faster one with AVX-512 IFMA.
     Commonware,
-    /// `ed25519-zebra` for single signatures, and its curve library for batches. Faster without IFMA.
+    /// `ed25519-zebra`, the faster one without it.
     Zebra,
 }
 
@@ -101,7 +100,15 @@ fn verify_with_zebra(items: &[SignedMessage<'_>]) -> bool {
                 .is_ok()
         });
     }
-    cached_keys::verify_batch(items) == Some(true)
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    for item in items {
+        batch.queue((
+            item.public_key.0.into(),
+            item.signature.0.into(),
+            item.message,
+        ));
+    }
+    batch.verify(rand::rng()).is_ok()
 }
 
 struct CommonwareItem<'a> {
