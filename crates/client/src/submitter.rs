@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use self::expiries::Expiries;
 use self::inbox::create_inbox;
+use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::failover::transfer_map::TransferMap;
@@ -288,6 +289,15 @@ impl Submitter {
                 task.abort();
             }
             Action::Disconnect(endpoint) => self.pool.connections[endpoint].close(),
+            Action::SendPadding(endpoint, byte_count) => {
+                let pool = self.pool.clone();
+                // Release 0.4.0 answers 404, and probes find any other failure.
+                tokio::spawn(async move {
+                    let padding = vec![0; byte_count].into();
+                    let request = pool.connections[endpoint].post_binary("/v1/padding", padding);
+                    drop(apply_timeout(REQUEST_TIMEOUT, request).await);
+                });
+            }
             Action::Abandon(id, reason) => {
                 let result = match reason {
                     AbandonReason::Timeout => Err(Error::Timeout {

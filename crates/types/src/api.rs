@@ -17,7 +17,7 @@ mod usage;
 mod verdict;
 
 pub use flow_control::{
-    FlowState, Impairment, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
+    FlowState, Impairment, MAX_PADDING_BYTES, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
 };
 pub use governance::{ChangeStatus, ConfigurationProofPage, KeyGeneration, RecordRequest};
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};

@@ -10,6 +10,7 @@ mod health;
 mod lookup;
 mod observers;
 mod openapi;
+mod padding;
 mod request_body;
 mod response_body;
 mod settlement;
@@ -41,6 +42,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
     use Audience::*;
     let endpoints = [
         (Member, routes!(submit::submit_transfers)),
+        (Member, routes!(padding::exchange_padding)),
         (MemberOrAuditor, routes!(lookup::get_transfer)),
         (MemberOrAuditor, routes!(lookup::look_up_transfers)),
         (AnyRole, routes!(lookup::get_slot_proof)),

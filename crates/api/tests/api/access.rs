@@ -28,6 +28,7 @@ const ANY_ROLE: &str = "mcMao*";
 /// Every route, with the certificates that may use it for a transfer from member 0 to member 3.
 const ROUTES: &[(&str, &str)] = &[
     ("POST /v1/transfers", "mM*"),
+    ("POST /v1/padding", "mcM*"),
     ("GET /v1/transfers/{member}/{id}", "mMa*"),
     ("POST /v1/lookups", "mMa*"),
     ("GET /v1/members/{member}/statement?to=1", "mMa*"),

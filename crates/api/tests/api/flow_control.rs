@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use delmora_types::api::TransferStatus::{Expired, Overloaded, Pending};
 use delmora_types::api::{
-    FlowState, Impairment, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
+    FlowState, Impairment, MAX_PADDING_BYTES, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
 };
 use delmora_types::governance::{Change, GovernanceRecord, Operation};
 use delmora_types::{Slot, Transfer, TransferBody, View};
@@ -47,6 +47,15 @@ async fn an_impairment_is_reported_and_ends_only_the_submissions_that_ask_for_it
     }
     fixture.finalize_block(&transfers);
     fixture.assert_finalized(&ordinary.await.unwrap()[0], &transfers[0], 1);
+}
+
+#[tokio::test]
+async fn padding_is_answered_with_a_quarter_of_its_bytes_up_to_its_limit() {
+    let fixture = Fixture::start().await;
+    let post_padding = |byte_count| fixture.post_binary("/v1/padding", vec![7; byte_count]);
+    let body = post_padding(MAX_PADDING_BYTES).await.bytes().await.unwrap();
+    assert!(body == vec![0; MAX_PADDING_BYTES / 4]);
+    assert_eq!(post_padding(MAX_PADDING_BYTES + 1).await.status(), 413);
 }
 
 async fn probe_member(fixture: &Fixture, client: &reqwest::Client, member: u32) -> FlowState {

@@ -60,6 +60,9 @@ pub(super) struct EndpointState {
     /// Whether the client only waits for `overdue_probe`, on the old connection. A frozen validator would
     /// otherwise resume with a TLS handshake for each timeout of each bank.
     is_parked: bool,
+    /// The size of its last padding, or 0 if it may have a new connection since, and when that was sent.
+    pub padding_bytes: usize,
+    pub padded_at: Option<Time>,
     /// What is added to the timeout of each request.
     pub link_delay: Duration,
 }
@@ -119,6 +122,8 @@ impl Endpoints {
             is_unauthorized: false,
             overdue_probe: None,
             is_parked: false,
+            padding_bytes: 0,
+            padded_at: None,
             link_delay: Duration::ZERO,
         };
         Self {
@@ -144,7 +149,7 @@ impl Endpoints {
 
     pub fn record_failure(&mut self, now: Time, endpoint: EndpointIndex, failure: Failure) {
         let state = &mut self.states[endpoint];
-        (state.answered_at, state.is_current) = (None, false);
+        (state.answered_at, state.is_current, state.padding_bytes) = (None, false, 0);
         state.is_unauthorized = failure == Failure::Unauthorized;
         state.needs_canary |= failure == Failure::Invalid;
         self.ranking.failure_times[endpoint] = Some(now);

@@ -314,6 +314,9 @@ impl Failover {
         }
         match submission.role {
             Role::Active { is_copied } => {
+                if has_new_receipt {
+                    (self.selector.warm_up).record_resolution(submission.byte_count);
+                }
                 if !resolved.is_empty() && !is_copied {
                     self.selector.record_resolution(now, receipt_slot);
                 }

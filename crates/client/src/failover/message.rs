@@ -105,6 +105,8 @@ pub enum Action {
     Cancel(RequestId),
     /// Use a new connection for the next request to this endpoint.
     Disconnect(EndpointIndex),
+    /// Send this many bytes that the endpoint discards. The result is not reported.
+    SendPadding(EndpointIndex, usize),
     /// Report this transfer's outcome as unknown.
     Abandon(TransferId, AbandonReason),
 }

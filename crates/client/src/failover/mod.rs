@@ -17,6 +17,7 @@ mod send_schedule;
 pub mod timing;
 pub(crate) mod transfer_map;
 mod uplink;
+mod warm_up;
 mod window;
 mod window_estimate;
 

@@ -26,6 +26,7 @@ use super::timing::{
     REGION_PENALTY, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
     get_transmission_time,
 };
+use super::warm_up::WarmUp;
 use super::window::Window;
 
 /// A canary that was finalized.
@@ -91,6 +92,7 @@ struct Route {
 
 pub(super) struct Selector {
     pub endpoints: Endpoints,
+    pub warm_up: WarmUp,
     timing: Timing,
     route: Route,
     standbys: Vec<EndpointIndex>,
@@ -116,6 +118,7 @@ impl Selector {
     pub fn new(regions: Vec<String>, timing: Timing) -> Self {
         Self {
             endpoints: Endpoints::new(regions),
+            warm_up: WarmUp::default(),
             timing,
             route: Route::default(),
             standbys: Vec::new(),
@@ -284,6 +287,7 @@ impl Selector {
             self.late_since = None;
         }
         self.send_periodic_probes(waiting_since, outbox);
+        (self.warm_up).send_due_padding(self.late_at, &self.standbys, &mut self.endpoints, outbox);
         self.detect_silence(open_bytes, outbox);
         self.detect_impairment(now);
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
@@ -316,6 +320,7 @@ impl Selector {
                 && ![HOME, self.route.endpoint].contains(&endpoint)
             {
                 outbox.actions.push(Action::Disconnect(endpoint));
+                self.endpoints.states[endpoint].padding_bytes = 0;
             }
         }
     }

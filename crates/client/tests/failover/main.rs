@@ -7,6 +7,7 @@ mod network;
 mod overload;
 mod silence;
 mod slow_links;
+mod warm_up;
 
 use std::time::Duration;
 

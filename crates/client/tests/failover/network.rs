@@ -88,6 +88,8 @@ pub struct Network {
     pub submissions: Vec<(u64, EndpointIndex, Vec<TransferId>)>,
     pub one_way_ms: Vec<u64>,
     pub disconnect_counts: Vec<usize>,
+    /// The endpoint and the size of each.
+    pub paddings: Vec<(EndpointIndex, usize)>,
     /// The capacity that the bank's connections share. Each sends its requests in order.
     pub uplink_bytes_per_ms: Option<usize>,
     submission_times_ms: BTreeMap<TransferId, u64>,
@@ -138,6 +140,7 @@ impl Network {
                 .map(|region| if region == 'a' { 1 } else { 35 })
                 .collect(),
             disconnect_counts: vec![0; regions.len()],
+            paddings: Vec::new(),
             uplink_bytes_per_ms: None,
             submission_times_ms: BTreeMap::new(),
             slot_times_ms: Vec::new(),
@@ -433,6 +436,9 @@ impl Network {
                 }
                 Action::Cancel(id) => drop(self.requests.remove(&id).expect("it is open")),
                 Action::Disconnect(endpoint) => self.disconnect_counts[endpoint] += 1,
+                Action::SendPadding(endpoint, byte_count) => {
+                    self.paddings.push((endpoint, byte_count))
+                }
                 Action::Abandon(id, reason) => {
                     self.submission_times_ms.remove(&id).expect("it ends once");
                     self.abandoned.insert(id, reason);

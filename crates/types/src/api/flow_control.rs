@@ -8,6 +8,9 @@ pub const MEMBER_HEADER: &str = "delmora-member";
 /// The request header, with its value, that ends a submission while its validator is impaired.
 pub const RESPOND_ON_IMPAIRMENT_HEADER: (&str, &str) = ("delmora-on-impairment", "respond");
 
+/// The largest body of `POST /v1/padding`.
+pub const MAX_PADDING_BYTES: usize = 2 << 20;
+
 const WINDOW_HEADER: &str = "delmora-window";
 const PROGRESS_HEADER: &str = "delmora-progress";
 const IMPAIRED_HEADER: &str = "delmora-impaired";
