@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 
 pyo3::import_exception!(delmora.errors, AccessError);
 pyo3::import_exception!(delmora.errors, MembershipError);
+pyo3::import_exception!(delmora.errors, SigningError);
 pyo3::import_exception!(delmora.errors, UnavailableError);
 pyo3::import_exception!(delmora.errors, VerificationError);
 
@@ -18,6 +19,7 @@ pub fn convert_client_error(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
         Error::Unauthorized { .. } => AccessError::new_err(message),
+        Error::Signing(_) => SigningError::new_err(message),
         Error::NoStatement { .. } => PyLookupError::new_err(message),
         Error::Config(_) | Error::InvalidTransfer(_) | Error::Unsupported(_) => {
             PyValueError::new_err(message)

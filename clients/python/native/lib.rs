@@ -12,6 +12,7 @@ mod errors;
 mod genesis;
 mod logs;
 mod network;
+mod pkcs11;
 mod receipt;
 mod receipt_reader;
 mod receipt_writer;
@@ -33,6 +34,7 @@ mod native {
         genesis::Verifier,
         logs::take_log_records,
         network::{load_config_file, load_devnet},
+        pkcs11::Pkcs11Key,
         receipt::Receipt,
         receipt_reader::ReceiptReader,
         receipt_writer::{ReceiptWriter, count_torn_bytes},

@@ -8,14 +8,15 @@ use pyo3::prelude::*;
 
 use crate::errors::{build_value_error, convert_file_error};
 use crate::genesis::{Arguments, encode_arguments};
+use crate::pkcs11::PythonKey;
 
-/// The arguments of `Genesis`, the endpoints, the observers' URLs, the TLS files and the seed of each member's key.
+/// The arguments of `Genesis`, the endpoints, the observers' URLs, the TLS files and each member's key.
 type Fields = (
     Arguments,
     Vec<(u16, String)>,
     Vec<String>,
     Option<(PathBuf, PathBuf, PathBuf)>,
-    BTreeMap<u32, [u8; 32]>,
+    BTreeMap<u32, PythonKey>,
 );
 
 fn list_fields(network: anyhow::Result<Network>) -> PyResult<Fields> {
@@ -28,7 +29,7 @@ fn list_fields(network: anyhow::Result<Network>) -> PyResult<Fields> {
         Vec::from_iter(endpoints.map(|endpoint| (endpoint.validator.0, endpoint.url))),
         config.observers,
         (config.tls).map(|tls| (tls.ca_file, tls.certificate_file, tls.key_file)),
-        BTreeMap::from_iter(keys.map(|key| (key.id.0, key.secret_key.to_seed()))),
+        BTreeMap::from_iter(keys.map(|key| (key.id.0, PythonKey::from(&key.secret_key)))),
     ))
 }
 

@@ -3,30 +3,35 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use delmora_banking::reference::parse_reference;
-use delmora_types::{Configuration, MemberId, SecretKey, TransferBody};
+use delmora_types::{Configuration, MemberId, SecretKey, SigningKey, TransferBody};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::errors::{MembershipError, build_value_error, convert_client_error};
 use crate::genesis::Verifier;
+use crate::pkcs11::Pkcs11Key;
 use crate::transfer::{SignedTransfer, build_uuid, extract_body, extract_items};
 
 /// Signals are handled after this many bodies, which take a few milliseconds.
 const CHUNK_SIZE: usize = 8192;
 
-pub type SecretKeys = BTreeMap<MemberId, SecretKey>;
+pub type SecretKeys = BTreeMap<MemberId, SigningKey>;
 
 /// Returns the key of `member` in a mapping of seeds, if it has one.
-pub fn find_secret_key(seeds: &Bound<'_, PyAny>, member: MemberId) -> PyResult<Option<SecretKey>> {
+pub fn find_secret_key(seeds: &Bound<'_, PyAny>, member: MemberId) -> PyResult<Option<SigningKey>> {
     if !seeds.contains(member.0)? {
         return Ok(None);
     }
-    let seed = seeds.get_item(member.0)?.extract().map_err(|_| {
+    let item = seeds.get_item(member.0)?;
+    if let Ok(key) = item.cast::<Pkcs11Key>() {
+        return Ok(Some(key.get().signing_key.clone()));
+    }
+    let seed = item.extract().map_err(|_| {
         PyValueError::new_err(format!(
-            "the secret key of member {member} is not an Ed25519 seed of 32 bytes"
+            "the secret key of member {member} is not an Ed25519 seed of 32 bytes or a Pkcs11Key"
         ))
     })?;
-    Ok(Some(SecretKey::from_seed(seed)))
+    Ok(Some(SigningKey::Local(SecretKey::from_seed(seed))))
 }
 
 /// Returns the key of each of `members` in a mapping of seeds.
@@ -47,7 +52,7 @@ pub fn load_secret_keys(
 
 fn check_members(
     body: &TransferBody,
-    key: &SecretKey,
+    key: &SigningKey,
     configuration: &Configuration,
 ) -> PyResult<()> {
     let (debtor, creditor) = (body.debtor_member, body.creditor_member);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{Client, Finality, Lookup, PaymentResult, PaymentStatus};
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{
-    Fingerprints, Hash, Marker, MemberId, SecretKey, Slot, Transfer, TransferKey,
+    Fingerprints, Hash, Marker, MemberId, SigningKey, Slot, Transfer, TransferKey,
     derive_batch_marker_id,
 };
 use futures_util::future::try_join_all;
@@ -86,7 +86,7 @@ impl<'a> Batch<'a> {
     /// Obtains the file's marker for each debtor in `secret_keys`, or refuses the file.
     pub async fn acquire_markers(
         &self,
-        secret_keys: &BTreeMap<MemberId, SecretKey>,
+        secret_keys: &BTreeMap<MemberId, SigningKey>,
     ) -> Result<Permission> {
         if self.network.verifier.get_switch_slot().is_none() {
             ensure!(
@@ -114,7 +114,7 @@ impl<'a> Batch<'a> {
     async fn acquire_marker(
         &self,
         debtor_member: MemberId,
-        secret_key: &SecretKey,
+        secret_key: &SigningKey,
     ) -> Result<Permission> {
         let mut previous = None;
         for number in 0.. {
@@ -162,7 +162,7 @@ impl<'a> Batch<'a> {
     async fn submit_marker(
         &self,
         key: TransferKey,
-        secret_key: &SecretKey,
+        secret_key: &SigningKey,
     ) -> Result<(Transfer, Finality)> {
         (self
             .client

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::{Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig};
+use delmora_client::{
+    Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig, load_member_key,
+};
 use delmora_types::governance::TrustedConfiguration;
-use delmora_types::{Configuration, Genesis, MemberId, MemberKey};
+use delmora_types::{Configuration, Genesis, MemberId, MemberKey, SigningKey};
 use serde::Deserialize;
 
 /// The state directory of a devnet, and of a user without a home directory.
@@ -27,7 +29,7 @@ pub struct Network {
     /// The client's settings.
     pub client_config: ClientConfig,
     /// The available signing keys. The first belongs to the default member.
-    pub member_keys: Vec<MemberKey>,
+    pub member_keys: Vec<MemberKey<SigningKey>>,
     /// Where the proved configurations are cached.
     pub state_directory: PathBuf,
 }
@@ -62,7 +64,7 @@ impl Network {
                 observers,
                 ..ClientConfig::new(endpoints)
             },
-            member_keys: members,
+            member_keys: members.into_iter().map(Into::into).collect(),
             state_directory,
         })
     }
@@ -87,7 +89,7 @@ impl Network {
             .context("genesis_file")?;
         let load_key = |relative| {
             let path = resolve_path("key_file", relative)?;
-            MemberKey::load(&path).context("key_file")
+            load_member_key(&path).context("key_file")
         };
         let member_key = file.key_file.map(load_key).transpose()?;
         let resolve_tls = |tls: TlsConfig| {
@@ -134,7 +136,7 @@ impl Network {
     }
 
     /// Returns the signing key of `member`, or fails if it is not available.
-    pub fn find_member_key(&self, member: MemberId) -> Result<&MemberKey> {
+    pub fn find_member_key(&self, member: MemberId) -> Result<&MemberKey<SigningKey>> {
         let key = self.member_keys.iter().find(|key| key.id == member);
         key.with_context(|| format!("no key_file for member {member} is configured"))
     }

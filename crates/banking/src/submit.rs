@@ -6,9 +6,9 @@ use std::collections::btree_map::Entry;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::{Error, MigrationProgress, PaymentResult};
+use delmora_client::{Error, MigrationProgress, PaymentResult, check_signing_key};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, SecretKey};
+use delmora_types::{MemberId, SigningKey};
 
 use crate::amount::Totals;
 use crate::batch::{Batch, Permission};
@@ -20,7 +20,7 @@ use crate::results::{ResultWriter, Summary};
 use crate::row_result::{IdQuery, RowResult, RowStatus, Subject, Subjects};
 use crate::time::TimeMs;
 
-type SecretKeys = BTreeMap<MemberId, SecretKey>;
+type SecretKeys = BTreeMap<MemberId, SigningKey>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Operation {
@@ -73,7 +73,7 @@ pub fn collect_secret_keys(network: &Network, rows: &dyn Rows) -> Result<SecretK
 }
 
 /// A transfer that is signed with another key would be neither paid nor refused until its deadline.
-fn find_valid_key(network: &Network, member: MemberId) -> Result<&SecretKey> {
+fn find_valid_key(network: &Network, member: MemberId) -> Result<&SigningKey> {
     let (secret_key, configuration) = (
         &network.find_member_key(member)?.secret_key,
         network.get_configuration(),
@@ -186,7 +186,7 @@ pub async fn migrate_member(network: &Network, member: MemberId) -> Result<()> {
         .await?)
 }
 
-/// `batch` is the name and all rows of a file without ids. After a timeout, the client gets no further payment.
+/// `batch` is the name and all rows of a file without ids. After a timeout or a failure of the key, the client gets no further payment.
 async fn send_subjects(
     network: &Network,
     operation: Operation,
@@ -199,6 +199,9 @@ async fn send_subjects(
         batch.is_none_or(|(name, _)| !name.trim().is_empty()),
         InvalidInput("an empty --batch-id only looks up a file that was paid without one; to pay or cancel the rest of that file, pass its --dry-run output".into())
     );
+    for key in keys.values() {
+        (check_signing_key(key).await).with_context(OutcomeOpen::before_sending)?;
+    }
     let client = network.start_client()?;
     let start_slot =
         (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
@@ -215,14 +218,15 @@ async fn send_subjects(
                 .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?
         }
     };
-    let (has_timed_out, taken_count) = (Cell::new(false), Cell::new(0));
-    let payments = (subjects
-        .iter_payments()
-        .take_while(|_| !has_timed_out.get()))
-    .inspect(|_| taken_count.update(|count| count + 1));
+    let (has_failed, taken_count) = (Cell::new(false), Cell::new(0));
+    let payments = (subjects.iter_payments().take_while(|_| !has_failed.get()))
+        .inspect(|_| taken_count.update(|count| count + 1));
     let write_result = |index: usize, result: PaymentResult| {
-        if matches!(result.error, Some(Error::Timeout { .. })) {
-            has_timed_out.set(true);
+        if matches!(
+            result.error,
+            Some(Error::Timeout { .. } | Error::Signing(_))
+        ) {
+            has_failed.set(true);
         }
         let (was_submitted, configuration) = (result.was_submitted, client.get_configuration());
         subjects.visit_subject(index, |subject| {
@@ -254,7 +258,10 @@ async fn send_subjects(
     }
     .with_context(|| OutcomeOpen("the submission is incomplete".into()))?;
     for index in taken_count.get()..subjects.get_count() {
-        let result = RowResult::new(RowStatus::NotSent, "an earlier row timed out");
+        let result = RowResult::new(
+            RowStatus::NotSent,
+            "an earlier row timed out or could not be signed",
+        );
         subjects.visit_subject(index, |subject| writer.write_result(subject, result))?;
     }
     writer.finish(match operation {

@@ -25,5 +25,5 @@ pub use exchange::Exchange;
 pub use roster::Roster;
 pub use steps::{
     confirm_genesis, create_dealing, create_roster, finish_ceremony, register_member,
-    register_validator,
+    register_member_key, register_validator,
 };

@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use delmora_types::file::FormatVersion;
-use delmora_types::{Hash, PublicKey, SecretKey, Signature, build_signed_message};
+use delmora_types::{Hash, PublicKey, SecretKey, Signature, SigningKey, build_signed_message};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -37,6 +37,15 @@ impl<T: Signable> Signed<T> {
             content,
             signature,
         }
+    }
+
+    /// Like [`Self::new`], with a key that can fail.
+    pub(crate) fn try_new(content: T, key: &SigningKey) -> Result<Self> {
+        Ok(Self {
+            version: FormatVersion,
+            signature: key.sign_message(&Self::build_message(&content))?,
+            content,
+        })
     }
 
     fn build_message(content: &T) -> Vec<u8> {

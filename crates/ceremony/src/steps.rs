@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use delmora_types::file::{FileMode, create_json};
 use delmora_types::{
     CoinSecretShare, Genesis, Hash, MemberId, MemberKey, Parameters, PublicKey, SecretKey,
-    ValidatorIndex, ValidatorKeys,
+    SigningKey, ValidatorIndex, ValidatorKeys,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,21 @@ pub fn register_validator(
 
 /// Creates a member's secret key file and publishes its entry. Returns its public key.
 pub fn register_member(exchange: &Exchange, key_path: &Path, id: MemberId) -> Result<PublicKey> {
+    register_member_key(exchange, key_path, id, || {
+        let secret_key = SecretKey::generate();
+        let key = MemberKey { id, secret_key };
+        key.save(key_path)
+            .map(|()| SigningKey::Local(key.secret_key))
+    })
+}
+
+/// Like [`register_member`], with the key that `create_key_file` stores at `key_path`.
+pub fn register_member_key(
+    exchange: &Exchange,
+    key_path: &Path,
+    id: MemberId,
+    create_key_file: impl FnOnce() -> delmora_types::Result<SigningKey>,
+) -> Result<PublicKey> {
     let entry_path = exchange.get_path(MEMBERS, id);
     if entry_path.exists() {
         return Err(Error::reject_file(
@@ -58,14 +73,10 @@ pub fn register_member(exchange: &Exchange, key_path: &Path, id: MemberId) -> Re
             format!("member {id} already has an entry"),
         ));
     }
-    let key = MemberKey {
-        id,
-        secret_key: SecretKey::generate(),
-    };
     exchange.prepare_secret_path(key_path)?;
-    key.save(key_path)?;
-    let public_key = key.secret_key.get_public_key();
-    let entry = Signed::new(MemberEntry { id, public_key }, &key.secret_key);
+    let key = create_key_file()?;
+    let public_key = key.get_public_key();
+    let entry = Signed::try_new(MemberEntry { id, public_key }, &key)?;
     write_once(&entry_path, &entry, FileMode::Public)?;
     Ok(public_key)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use delmora_types::api::{SlotTrace, StatementRange, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, SlotProof,
+    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, Slot, SlotProof, ToSigningKey,
     Transfer, TransferBody, ValidatorIndex,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -115,7 +115,7 @@ impl Client {
         let (started_at, mut failure_count) = (Instant::now(), 0);
         let mut timeout_counts = vec![0; self.pool.connections.len()];
         loop {
-            let active = self.get_identity().attempts.get_statistics().0;
+            let active = self.get_identity().attempts.signed_queue.get_statistics().0;
             let connection = &self.pool.connections[active];
             let remaining_time = self.pool.read_timeout.saturating_sub(started_at.elapsed());
             let timeout = get_read_timeout(REQUEST_TIMEOUT, timeout_counts[active])
@@ -161,7 +161,7 @@ impl Client {
     pub fn submit_body(
         &self,
         body: &TransferBody,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
     ) -> impl Future<Output = Result<Resolution, Error>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         self.submit_body_with_callback(body, secret_key, move |result| drop(sender.send(result)));
@@ -172,7 +172,7 @@ impl Client {
     pub fn submit_body_with_callback(
         &self,
         body: &TransferBody,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
         self.queue_body(body, secret_key, false, |_, result| callback(result));
@@ -185,7 +185,7 @@ impl Client {
     pub fn sign_and_submit_body(
         &self,
         body: &TransferBody,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
     ) -> impl Future<Output = (Option<Transfer>, Result<Resolution, Error>)> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         let callback = move |transfer, result| drop(sender.send((transfer, result)));
@@ -196,13 +196,13 @@ impl Client {
     fn queue_body(
         &self,
         body: &TransferBody,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
         needs_signature: bool,
         callback: impl FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send + 'static,
     ) {
         match encode_unsigned(body) {
             Ok(unsigned) => {
-                let attempt = Attempt::new(unsigned, Some(secret_key.clone()));
+                let attempt = Attempt::new(unsigned, Some(secret_key.to_signing_key()));
                 self.queue_attempt(
                     Attempt {
                         needs_signature,
@@ -465,7 +465,7 @@ impl Client {
 
     /// Returns the client's counters.
     pub fn get_statistics(&self) -> Statistics {
-        let (active, counters) = self.get_identity().attempts.get_statistics();
+        let (active, counters) = self.get_identity().attempts.signed_queue.get_statistics();
         Statistics {
             failover_count: counters.failover_count,
             resubmitted_transfer_count: counters.resubmitted_transfer_count,

@@ -64,6 +64,9 @@ pub enum Error {
     /// The transfer was neither signed nor sent.
     #[error("not sent: {0}")]
     InvalidTransfer(String),
+    /// An external key did not sign, so this attempt was not sent. An earlier one with its id may have been.
+    #[error("not sent: cannot sign: {0}")]
+    Signing(String),
     /// The transfer was not sent.
     #[error("not sent: unresolved transfers exceed max_pending_bytes = {max_pending_bytes}")]
     QueueFull {

@@ -7,10 +7,14 @@ pub(crate) mod effect;
 mod proved_status;
 mod statuses;
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use delmora_types::api::{ChangeStatus, IdentityUsage, RecordRequest, Status};
-use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
+use delmora_types::governance::{
+    Change, GovernanceRecord, Operation, ValidatorAction, build_suspension_message,
+};
 use delmora_types::{
-    Configuration, Hash, MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex,
+    Configuration, Hash, MemberKey, SecretKey, SignatureSet, Slot, ToSigningKey, ValidatorIndex,
 };
 use futures_util::future::join_all;
 use http::StatusCode;
@@ -25,6 +29,7 @@ use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::failover::{EndpointIndex, Failure};
+use crate::signing::sign_record;
 use crate::slots::request_slot_proof;
 use crate::{Client, Error};
 
@@ -241,13 +246,22 @@ impl Client {
     }
 
     /// Suspends the member that owns `key`, and returns the proved configuration that did so.
-    pub async fn suspend_member(&self, key: &MemberKey) -> Result<Vec<Activation>, Error> {
+    pub async fn suspend_member(
+        &self,
+        key: &MemberKey<impl ToSigningKey>,
+    ) -> Result<Vec<Activation>, Error> {
         let network_id = self.get_genesis().get_network_id();
         // A faulty validator can obtain a record for a later count. That one never becomes valid,
         // because the member is resumed only with a new key.
-        let build_record = |status: &ChangeStatus| {
-            let change_count = status.next_change_number.saturating_sub(1);
-            GovernanceRecord::sign_suspension(&network_id, key, change_count)
+        let (member, secret_key) = (key.id, &key.secret_key.to_signing_key());
+        let build_record = |next_change_number: u64| async move {
+            let change_count = next_change_number.saturating_sub(1);
+            let message = build_suspension_message(&network_id, member, change_count);
+            Ok(GovernanceRecord::Suspension {
+                member,
+                change_count,
+                signature: sign_record(secret_key, message).await?,
+            })
         };
         self.apply_operation(Operation::SuspendMember { id: key.id }, build_record)
             .await
@@ -281,23 +295,39 @@ impl Client {
             last_slot,
         };
         let record = action.sign(&configuration.get_network_id(), validator.index, secret_key);
-        self.apply_operation(operation, |_| record.clone()).await
+        self.apply_operation(operation, |_| std::future::ready(Ok(record.clone())))
+            .await
     }
 
     /// Sends a record to each validator whose status lacks the effect of `operation`, until a proof
-    /// shows that effect. `build_record` receives that status.
-    async fn apply_operation(
+    /// shows that effect. `build_record` receives the `next_change_number` of that status.
+    async fn apply_operation<F: Future<Output = Result<GovernanceRecord, Error>>>(
         &self,
         operation: Operation,
-        build_record: impl Fn(&ChangeStatus) -> GovernanceRecord,
+        build_record: impl Fn(u64) -> F,
     ) -> Result<Vec<Activation>, Error> {
         let submit_records = async {
             let mut refused_count = 0;
             loop {
                 let statuses = fetch_current_statuses(&self.pool).await?;
+                let lacks_effect = |status: &ChangeStatus| {
+                    !is_reflected(
+                        &operation,
+                        &status.apply_amendments(self.get_configuration()),
+                    )
+                };
+                let mut records = BTreeMap::new();
+                for (_, status) in &statuses {
+                    let number = status.next_change_number;
+                    if let (true, Entry::Vacant(entry)) =
+                        (lacks_effect(status), records.entry(number))
+                    {
+                        entry.insert(build_record(number).await?);
+                    }
+                }
                 let build_missing_record = |status: &ChangeStatus| {
-                    let scheduled = status.apply_amendments(self.get_configuration());
-                    (!is_reflected(&operation, &scheduled)).then(|| build_record(status))
+                    let record = records.get(&status.next_change_number);
+                    record.filter(|_| lacks_effect(status)).cloned()
                 };
                 (self.post_records(&statuses, build_missing_record, &mut refused_count)).await?;
                 sleep(POLL_INTERVAL).await;

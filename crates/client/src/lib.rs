@@ -45,11 +45,13 @@ mod frame_stream;
 mod governance;
 mod id_state;
 mod identity;
+mod key_file;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
 mod payment;
 mod payments;
+mod pkcs11;
 mod pool;
 mod proof_store;
 mod proof_verifier;
@@ -60,6 +62,7 @@ mod result_verifier;
 mod results;
 mod settlement;
 mod signing;
+mod signing_queue;
 mod slots;
 mod sources;
 mod statement;
@@ -78,13 +81,16 @@ pub use error::Error;
 pub use follower::BlockFollower;
 pub use governance::Activation;
 pub use identity::MigrationProgress;
+pub use key_file::{create_pkcs11_key_file, load_member_key, load_signing_key};
 pub use payment::{LookupKey, Payment, PaymentSubject};
 pub use payments::Renewal;
+pub use pkcs11::{Pkcs11Config, Pkcs11Key};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Lookup, PaymentResult, PaymentStatus, Resolution};
 pub use settlement::AppliedAction;
 pub use signing::{
-    check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer, sign_transfers,
+    check_signing_key, check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer,
+    sign_transfers,
 };
 pub use sources::{SourceIndex, Sources};
 pub use statement::StatementFollower;

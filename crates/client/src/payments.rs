@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, SecretKey, Transfer, TransferBody, TransferKey};
+use delmora_types::{MemberId, ToSigningKey, Transfer, TransferBody, TransferKey};
 
 use self::run::{Operation, Run};
+use crate::signing::sign_without_blocking;
 use crate::{
     Client, Error, Finality, Lookup, LookupKey, MigrationProgress, Payment, PaymentResult,
-    PaymentStatus, sign_transfers,
+    PaymentStatus,
 };
 
 mod run;
@@ -40,16 +41,16 @@ fn store_results(
 /// lookup fails the call. Repeating a call is always safe, on any machine.
 impl Client {
     /// Submits each payment, unless a lookup shows that its id is used. It waits for `max_pending_bytes`.
-    pub async fn submit_payments<'a, E: From<Error>>(
+    pub async fn submit_payments<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,
-        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
         let run = Run::new(
             self,
             Operation::Submit,
-            |member| Some(get_secret_key(member).clone()),
+            |member| Some(get_secret_key(member).to_signing_key()),
             visit,
         );
         run.process_payments(payments.into_iter()).await
@@ -57,13 +58,13 @@ impl Client {
 
     /// Like [`Self::submit_payments`], and submits one retry of each payment that is refused as
     /// `LimitExceeded`. The retry's id follows from the proved refusals, so at most one is ever paid.
-    pub async fn retry_payments<'a, E: From<Error>>(
+    pub async fn retry_payments<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,
-        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let get_secret_key = |member| Some(get_secret_key(member).clone());
+        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
         let run = Run::new(self, Operation::Retry, get_secret_key, visit);
         run.process_payments(payments.into_iter()).await
     }
@@ -71,16 +72,16 @@ impl Client {
     /// Uses each payment's id with a cancel marker. The chain orders it against every attempt, so the
     /// status is `Cancelled`, or that of the body that used the id first. For a dated id whose range
     /// has ended, it cancels the renewal's id, and for a refused payment the id of its next retry.
-    pub async fn cancel_payments<'a, E: From<Error>>(
+    pub async fn cancel_payments<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,
-        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
         let run = Run::new(
             self,
             Operation::Cancel,
-            |member| Some(get_secret_key(member).clone()),
+            |member| Some(get_secret_key(member).to_signing_key()),
             visit,
         );
         run.process_payments(payments.into_iter()).await
@@ -101,7 +102,7 @@ impl Client {
     pub async fn cancel_transfer(
         &self,
         key: TransferKey,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
     ) -> Result<PaymentResult, Error> {
         Ok(self
             .cancel_transfers(&[key], |_| secret_key)
@@ -110,10 +111,10 @@ impl Client {
     }
 
     /// Like [`Self::cancel_payments`], in order. `Finalized` means that any content used the id first.
-    pub async fn cancel_transfers<'a>(
+    pub async fn cancel_transfers<'a, K: ToSigningKey + ?Sized + 'a>(
         &self,
         keys: &[TransferKey],
-        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
     ) -> Result<Vec<PaymentResult>, Error> {
         let payments = Vec::from_iter(keys.iter().map(|key| Payment::from(LookupKey::from(*key))));
         let mut results = Vec::new();
@@ -138,11 +139,11 @@ impl Client {
     /// the expiry that it has. Repeating the call never pays twice, whatever `expires_at_ms` is.
     ///
     /// It first migrates each debtor that needs it, since a signed transfer cannot do that.
-    pub async fn renew_transfers<'a>(
+    pub async fn renew_transfers<'a, K: ToSigningKey + ?Sized + 'a>(
         &self,
         bodies: &[TransferBody],
         expires_at_ms: u64,
-        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
     ) -> Result<Vec<Renewal>, Error> {
         let configuration = self.fetch_supported_configuration().await?;
         let window_ms = configuration.get_parameters().get_deduplication_window_ms();
@@ -156,7 +157,7 @@ impl Client {
                     .filter(needs_migration)
                     .map(|body| body.debtor_member),
             ) {
-                self.migrate_member(member, get_secret_key(member)).await?;
+                self.migrate_member(member, &get_secret_key(member)).await?;
             }
         }
         let lookups = self.check_transfers(&Vec::from_iter(bodies)).await?;
@@ -172,9 +173,15 @@ impl Client {
                 ..body.clone()
             })
         };
-        let renewed_bodies = bodies.iter().zip(&lookups).filter_map(renew_body);
-        let mut transfers =
-            sign_transfers(renewed_bodies, &configuration, get_secret_key).into_iter();
+        let renewed = bodies.iter().zip(&lookups).filter_map(renew_body);
+        let attach_key = |body: TransferBody| {
+            let secret_key = get_secret_key(body.debtor_member).to_signing_key();
+            (body, secret_key)
+        };
+        let renewed = Vec::from_iter(renewed.map(attach_key));
+        let mut transfers = sign_without_blocking(renewed, configuration)
+            .await?
+            .into_iter();
         let build_renewal = |lookup| match lookup {
             Lookup::Expired { .. } => {
                 (transfers.next().expect("each expired body is signed")).map(Renewal::Signed)
@@ -192,12 +199,12 @@ impl Client {
     pub async fn submit_marker(
         &self,
         marker: &TransferBody,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
     ) -> Result<(Transfer, Finality), Error> {
         self.get_identity().require_switch("a marker").await?;
         let id_use = self
             .get_identity()
-            .submit_marker(marker, secret_key)
+            .submit_marker(marker, &secret_key.to_signing_key())
             .await?;
         Ok((id_use.transfer, *id_use.finality))
     }
@@ -220,10 +227,10 @@ impl Client {
     pub async fn migrate_member(
         &self,
         member: MemberId,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
     ) -> Result<(), Error> {
         self.get_identity()
-            .complete_migration(member, Some(secret_key))
+            .complete_migration(member, Some(&secret_key.to_signing_key()))
             .await
     }
 
@@ -231,7 +238,7 @@ impl Client {
     pub async fn migrate_member_with_progress(
         &self,
         member: MemberId,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
         mut report_progress: impl FnMut(MigrationProgress),
     ) -> Result<(), Error> {
         let mut progress = self.get_identity().watch_migration(member);

@@ -6,7 +6,7 @@ use delmora_types::api::{AccountProof, ProvedState, RecordRequest, SettlementSta
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::GovernanceRecord;
 use delmora_types::settlement::{AgentAction, AgentRecord, Cycle};
-use delmora_types::{MemberId, SecretKey, Slot};
+use delmora_types::{MemberId, Slot, ToSigningKey};
 use futures_util::future::join_all;
 use http::StatusCode;
 use tokio::time::{Instant, sleep};
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::signing::sign_record;
 use crate::{Client, Error};
 
 /// How long a signed record stays valid. One that a failed call has sent can take effect that much later.
@@ -201,7 +202,7 @@ impl Client {
         &self,
         action: &AgentAction,
         number: Option<u64>,
-        secret_key: &SecretKey,
+        secret_key: &dyn ToSigningKey,
     ) -> Result<AppliedAction, Error> {
         let (started_at, mut sent_record) = (Instant::now(), None::<AgentRecord>);
         let mut proved = self.fetch_settlement_state(None).await?;
@@ -229,8 +230,11 @@ impl Client {
                     action: action.clone(),
                 });
             let network_id = self.get_genesis().get_network_id();
-            let signed =
-                GovernanceRecord::sign_agent_record(&network_id, secret_key, record.clone());
+            let message = record.build_message(&network_id);
+            let signed = GovernanceRecord::Settlement {
+                signature: sign_record(&secret_key.to_signing_key(), message).await?,
+                record: record.clone(),
+            };
             (state.check_record(&signed))
                 .map_err(|error| Error::RecordRefused(error.to_string()))?;
             let (byte_count, limit) = (

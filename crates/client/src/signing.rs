@@ -1,17 +1,24 @@
 //! Bundling, deadlines, and the checks that precede signing and sending.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::currency::check_currency_code;
 use delmora_types::{
-    Configuration, MemberId, Parameters, SecretKey, Signature, Transfer, TransferBody, TransferKey,
+    Configuration, MemberId, Parameters, Signature, SigningKey, ToSigningKey, Transfer,
+    TransferBody, TransferKey, UnsignedBundle,
 };
+use tokio::sync::Semaphore;
 
 use crate::Error;
-use crate::request_body::{BundleMember, UnsignedItem};
+
+/// How long an external key may take for one signature, with its login.
+pub(crate) const SIGNING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the `expires_at_ms` of a payment dated `date_ms`, as `delmora transfer submit --date` signs it.
 ///
@@ -46,23 +53,24 @@ pub(crate) fn check_date(date_ms: u64) -> Result<(), Error> {
 }
 
 /// Signs `body`, which needs an expiry or a UUIDv7 id. Signing the same body again never pays twice.
+/// With an external key it blocks.
 ///
 /// # Errors
 /// [`Error::InvalidTransfer`] for a malformed field, a currency outside ISO 4217, or a deadline
-/// that is missing or more than one deduplication window ahead.
+/// that is missing or more than one deduplication window ahead. [`Error::Signing`] if an external key fails.
 pub fn sign_transfer(
     body: TransferBody,
     configuration: &Configuration,
-    secret_key: &SecretKey,
+    secret_key: &dyn ToSigningKey,
 ) -> Result<Transfer, Error> {
     sign_transfers([body], configuration, |_| secret_key).remove(0)
 }
 
 /// Like [`sign_transfer`] for each of `bodies`, with one signature for up to 128 transfers of a debtor.
-pub fn sign_transfers<'a>(
+pub fn sign_transfers<'a, K: ToSigningKey + ?Sized + 'a>(
     bodies: impl IntoIterator<Item = TransferBody>,
     configuration: &Configuration,
-    get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+    get_secret_key: impl Fn(MemberId) -> &'a K,
 ) -> Vec<Result<Transfer, Error>> {
     let prepare_body = |body: TransferBody| {
         check_currency_code(&body.currency).map_err(build_error)?;
@@ -70,26 +78,92 @@ pub fn sign_transfers<'a>(
         encode_unsigned(&body)
     };
     let mut results: Vec<_> = bodies.into_iter().map(prepare_body).collect();
-    let list_item = |(index, result): (usize, &'_ Result<Transfer, Error>)| {
-        Some((index, result.as_ref().ok()?.clone()))
-    };
-    let unsigned = Vec::from_iter(results.iter().enumerate().filter_map(list_item));
-    let items = unsigned.iter().map(|(index, transfer)| {
-        let debtor = transfer.as_ref().get_debtor_member();
-        UnsignedItem {
-            label: *index,
-            debtor,
-            transfer,
-            secret_key: get_secret_key(debtor),
-            needs_signature: true,
+    let mut groups = BTreeMap::<MemberId, Vec<(usize, Transfer)>>::new();
+    for (index, result) in results.iter().enumerate() {
+        if let Ok(transfer) = result {
+            let group = groups.entry(transfer.as_ref().get_debtor_member());
+            group.or_default().push((index, transfer.clone()));
         }
-    });
-    BundleMember::create_bundles(items.collect(), |index, member| {
-        results[index] = Ok(member
-            .get_signed_transfer(&configuration.get_network_id())
-            .clone());
-    });
+    }
+    let network_id = configuration.get_network_id();
+    for (debtor, items) in groups {
+        let (key, mut failure) = (get_secret_key(debtor).to_signing_key(), None);
+        for items in items.chunks(UnsignedBundle::MAX_TRANSFERS) {
+            let unsigned = Vec::from_iter(items.iter().map(|(_, transfer)| transfer.clone()));
+            // A device that has failed could take as long again for each bundle.
+            let sign_message = |message: &[u8]| match failure.take() {
+                Some(error) => Err(error),
+                None => key.sign_message(message).map_err(build_signing_error),
+            };
+            let signed = Transfer::try_sign_bundle(&unsigned, &network_id, sign_message);
+            for (position, (index, _)) in items.iter().enumerate() {
+                let signed = signed.as_ref().map_err(Error::clone);
+                results[*index] = signed.map(|transfers| transfers[position].clone());
+            }
+            failure = signed.err();
+        }
+    }
     results
+}
+
+/// Calls [`sign_transfers`] on a blocking thread.
+pub(crate) async fn sign_without_blocking(
+    items: Vec<(TransferBody, SigningKey)>,
+    configuration: Configuration,
+) -> Result<Vec<Result<Transfer, Error>>, Error> {
+    let bundle_count = items.len().div_ceil(UnsignedBundle::MAX_TRANSFERS) as u32;
+    let sign_items = move || {
+        let keys = BTreeMap::from_iter(items.iter().map(|(body, key)| (body.debtor_member, key)));
+        let bodies = items.iter().map(|(body, _)| body.clone());
+        Ok(sign_transfers(bodies, &configuration, |member| {
+            keys[&member]
+        }))
+    };
+    run_signer(SIGNING_TIMEOUT * bundle_count.max(1), None, sign_items).await
+}
+
+/// Calls [`SigningKey::sign_message`] on a blocking thread.
+pub(crate) async fn sign_record(key: &SigningKey, message: Vec<u8>) -> Result<Signature, Error> {
+    if let Some(key) = key.as_local() {
+        return Ok(key.sign(&message));
+    }
+    let key = key.clone();
+    run_signer(SIGNING_TIMEOUT, None, move || key.sign_message(&message)).await
+}
+
+/// Like [`SigningKey::check_access`], on a blocking thread and with a timeout.
+pub async fn check_signing_key(key: &SigningKey) -> Result<(), Error> {
+    if key.as_local().is_some() {
+        return Ok(());
+    }
+    let key = key.clone();
+    run_signer(SIGNING_TIMEOUT, None, move || key.check_access()).await
+}
+
+/// Runs `sign` on a blocking thread, which holds one of `permits` until it returns, also after `timeout`.
+pub(crate) async fn run_signer<T: Send + 'static>(
+    timeout: Duration,
+    permits: Option<Arc<Semaphore>>,
+    sign: impl FnOnce() -> delmora_types::Result<T> + Send + 'static,
+) -> Result<T, Error> {
+    let call = async {
+        let permit = match permits {
+            Some(permits) => permits.acquire_owned().await.ok(),
+            None => None,
+        };
+        tokio::task::spawn_blocking(move || (sign(), permit).0).await
+    };
+    match tokio::time::timeout(timeout, call).await {
+        Ok(Ok(result)) => result.map_err(build_signing_error),
+        Ok(Err(error)) => Err(build_signing_error(error)),
+        Err(_) => Err(build_signing_error(format_args!(
+            "the device gave no signature within {timeout:.1?}"
+        ))),
+    }
+}
+
+fn build_signing_error(cause: impl std::fmt::Display) -> Error {
+    Error::Signing(cause.to_string())
 }
 
 fn get_key(body: &TransferBody) -> TransferKey {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Hash, IdKind, MemberId, SecretKey, Transfer};
+use delmora_types::{Hash, IdKind, MemberId, SigningKey, Transfer};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
@@ -39,7 +39,7 @@ pub(crate) type Callback = Box<dyn FnOnce(Attempt, Result<IdState, Error>) + Sen
 pub(crate) struct Attempt {
     pub transfer: Transfer,
     /// The debtor's key, unless the caller has signed `transfer`.
-    pub secret_key: Option<SecretKey>,
+    pub secret_key: Option<SigningKey>,
     pub is_signed: bool,
     /// Whether the callback needs `transfer`, and that of its result, with the signature that was sent.
     pub needs_signature: bool,
@@ -52,8 +52,9 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
-    /// `transfer` is signed when it is first sent if there is a `secret_key`, and is signed already otherwise.
-    pub fn new(transfer: Transfer, secret_key: Option<SecretKey>) -> Self {
+    /// `transfer` is signed when it is first sent if `secret_key` is local, and before that if it is external.
+    /// Without one it is signed already.
+    pub fn new(transfer: Transfer, secret_key: Option<SigningKey>) -> Self {
         Self {
             transfer,
             is_signed: secret_key.is_none(),
@@ -345,7 +346,11 @@ impl Submitter {
         let unsigned = ids.iter().filter_map(|&id| {
             let (entry, attempt) = (&self.entries[id], &self.entries[id].attempt);
             let is_unsigned = !attempt.is_signed && entry.bundle_member.is_none();
-            let secret_key = attempt.secret_key.as_ref().filter(|_| is_unsigned)?;
+            let secret_key = attempt
+                .secret_key
+                .as_ref()
+                .filter(|_| is_unsigned)?
+                .as_local()?;
             Some(UnsignedItem {
                 label: id,
                 debtor: entry.debtor,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use delmora_banking::network::Network;
 use delmora_gateway::{Directory, Gateway, GatewayConfig, Server, check_message};
-use delmora_types::{MemberKey, print_diagnostic, print_line};
+use delmora_types::{MemberKey, SigningKey, print_diagnostic, print_line};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -35,7 +35,7 @@ pub enum Command {
     },
 }
 
-fn load_config(path: &Path) -> Result<(GatewayConfig, Network, MemberKey)> {
+fn load_config(path: &Path) -> Result<(GatewayConfig, Network, MemberKey<SigningKey>)> {
     let config = GatewayConfig::load(path)?;
     let network =
         Network::from_config_file(&config.client_config_file).context("client_config_file")?;
@@ -50,6 +50,7 @@ fn load_config(path: &Path) -> Result<(GatewayConfig, Network, MemberKey)> {
 
 async fn run_gateway(path: &Path, client_runtime: &Runtime) -> Result<()> {
     let (config, mut network, member_key) = load_config(path)?;
+    (delmora_client::check_signing_key(&member_key.secret_key).await).context("key_file")?;
     network.client_config.submit_timeout = config.get_payment_timeout();
     network.client_config.read_timeout = READ_TIMEOUT;
     network.client_config.max_pending_bytes = MAX_PENDING_BYTES;

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use delmora_ceremony::{Exchange, register_member, register_validator};
+use delmora_ceremony::{Exchange, register_member, register_member_key, register_validator};
+use delmora_client::{Pkcs11Config, create_pkcs11_key_file};
 use delmora_types::directory::{DECRYPTION_KEY_FILE, DecryptionKey};
 use delmora_types::settlement::{AGENT_KEY_FILE, create_agent_key};
 use delmora_types::{MemberId, print_line};
@@ -38,12 +39,16 @@ enum Role {
         /// The secret file to create. It must not exist.
         #[arg(long, default_value = "member-key.json")]
         key_file: PathBuf,
+        #[command(flatten)]
+        token: Option<TokenArguments>,
     },
     /// Creates the settlement agent's signing key. It has no entry: pass the printed key to --settlement-agent.
     Agent {
         /// The secret file to create. It must not exist.
         #[arg(long, default_value = AGENT_KEY_FILE)]
         key_file: PathBuf,
+        #[command(flatten)]
+        token: Option<TokenArguments>,
     },
     /// Creates a gateway's key for the details of payments. It has no entry: pass the printed key to --directory-entry.
     Encryption {
@@ -51,6 +56,36 @@ enum Role {
         #[arg(long, default_value = DECRYPTION_KEY_FILE)]
         key_file: PathBuf,
     },
+}
+
+// With these options the key is in a hardware security module, and the key file only names it.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Hardware security module")]
+#[group(requires_all = ["pkcs11_module", "token_label", "key_label", "pin_file"])]
+struct TokenArguments {
+    /// The PKCS#11 library of the device.
+    #[arg(long, value_name = "FILE", required = false)]
+    pkcs11_module: PathBuf,
+    /// The token that holds the key.
+    #[arg(long, value_name = "LABEL", required = false)]
+    token_label: String,
+    /// The Ed25519 key pair. It is generated in the token unless it exists.
+    #[arg(long, value_name = "LABEL", required = false)]
+    key_label: String,
+    /// A file with the user's PIN, with mode 600. It is read at every login.
+    #[arg(long, value_name = "FILE", required = false)]
+    pin_file: PathBuf,
+}
+
+impl From<TokenArguments> for Pkcs11Config {
+    fn from(arguments: TokenArguments) -> Self {
+        Self {
+            module: arguments.pkcs11_module,
+            token_label: arguments.token_label,
+            key_label: arguments.key_label,
+            pin_file: arguments.pin_file,
+        }
+    }
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -61,8 +96,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             address,
             key_file,
         } => register_validator(&exchange, &key_file, &region, &address)?,
-        Role::Member { id, key_file } => register_member(&exchange, &key_file, MemberId(id))?,
-        Role::Agent { key_file } => create_agent_key(&key_file)?.get_public_key(),
+        Role::Member {
+            id,
+            key_file,
+            token,
+        } => match token {
+            None => register_member(&exchange, &key_file, MemberId(id))?,
+            Some(token) => register_member_key(&exchange, &key_file, MemberId(id), || {
+                create_pkcs11_key_file(&key_file, Some(MemberId(id)), token.into())
+            })?,
+        },
+        Role::Agent { key_file, token } => match token {
+            None => create_agent_key(&key_file)?.get_public_key(),
+            Some(token) => create_pkcs11_key_file(&key_file, None, token.into())?.get_public_key(),
+        },
         Role::Encryption { key_file } => {
             let key = DecryptionKey::generate();
             key.save(&key_file)?;

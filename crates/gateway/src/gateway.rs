@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use delmora_client::Client;
+use delmora_client::{Client, check_signing_key};
 use delmora_iso20022::Message;
 use delmora_types::directory::DecryptionKey;
-use delmora_types::{MemberId, MemberKey, SecretKey, TransferBody};
+use delmora_types::{MemberId, MemberKey, SigningKey, TransferBody};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;
@@ -29,7 +29,9 @@ pub struct Gateway {
     pub(crate) config: GatewayConfig,
     pub(crate) client: Client,
     pub(crate) member: MemberId,
-    pub(crate) secret_key: SecretKey,
+    pub(crate) secret_key: SigningKey,
+    /// Why `secret_key` failed its last test, if it is in a device.
+    signing_error: RwLock<Option<String>>,
     pub(crate) key_ring: KeyRing,
     pub(crate) statement: StatementReader,
     pub(crate) open_bytes: Arc<Semaphore>,
@@ -50,7 +52,11 @@ pub(crate) fn run_work<T>(is_large: bool, work: impl FnOnce() -> T) -> T {
 impl Gateway {
     /// Loads the decryption keys. The `submit_timeout` of `client` should be the payment timeout, and the
     /// runtime must have several threads.
-    pub fn new(config: GatewayConfig, client: Client, member_key: MemberKey) -> Result<Arc<Self>> {
+    pub fn new(
+        config: GatewayConfig,
+        client: Client,
+        member_key: MemberKey<SigningKey>,
+    ) -> Result<Arc<Self>> {
         let keys = config
             .decryption_key_files
             .iter()
@@ -61,6 +67,7 @@ impl Gateway {
         Ok(Arc::new(Self {
             member: member_key.id,
             secret_key: member_key.secret_key,
+            signing_error: RwLock::default(),
             key_ring: KeyRing::new(member_key.id, keys, config.lost_encryption_keys.clone()),
             statement: StatementReader::new(client.clone(), member_key.id),
             open_bytes: Arc::new(Semaphore::new(MAX_OPEN_BYTES)),
@@ -112,6 +119,7 @@ impl Gateway {
                 "the signing key is not that of member {member} in the latest configuration"
             ));
         }
+        self.signing_error.read().clone().map_or(Ok(()), Err)?;
         (self.key_ring.check_keys(&directory)).map_err(|error| error.to_string())
     }
 
@@ -119,6 +127,8 @@ impl Gateway {
     pub(crate) async fn follow_directory(&self) -> ! {
         let mut last_result = Ok(());
         loop {
+            let signing_error = check_signing_key(&self.secret_key).await.err();
+            *self.signing_error.write() = signing_error.map(|error| error.to_string());
             let refresh = self
                 .refresh_directory()
                 .await

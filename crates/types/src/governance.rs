@@ -15,7 +15,7 @@ pub use change::{Change, Operation};
 pub use dealing::{Dealing, EncryptedShares};
 pub use history::{ConfigurationHistory, TrustedConfiguration};
 pub use participant::Participant;
-pub use record::{GovernanceRecord, ValidatorAction};
+pub use record::{GovernanceRecord, ValidatorAction, build_suspension_message};
 pub use state::Governance;
 pub(crate) use state::GovernanceSnapshot;
 pub use validator_change::ValidatorChange;

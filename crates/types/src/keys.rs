@@ -135,11 +135,11 @@ impl Signer for ValidatorKeys {
 
 /// A member bank's identifier and signing key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberKey {
+pub struct MemberKey<K = SecretKey> {
     /// The member's identifier in the genesis.
     pub id: MemberId,
     /// The key that signs the member's transfers.
-    pub secret_key: SecretKey,
+    pub secret_key: K,
 }
 
 #[derive(Serialize, Deserialize)]

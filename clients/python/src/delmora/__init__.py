@@ -1,10 +1,10 @@
 """A client of the Delmora Settlement Network that verifies every answer against genesis."""
 
 from ._native import VERSION as __version__
-from ._native import EncodedBody, Receipt, SignedTransfer, derive_transfer_id, generate_transfer_id
+from ._native import EncodedBody, Pkcs11Key, Receipt, SignedTransfer, derive_transfer_id, generate_transfer_id
 from .async_client import AsyncClient, TlsFiles
 from .client import Client
-from .errors import AccessError, UnavailableError, VerificationError
+from .errors import AccessError, SigningError, UnavailableError, VerificationError
 from .genesis import Configuration, Genesis, load_configurations, trust_configuration
 from .network import Network
 from .receipt_file import read_receipts, write_receipts
@@ -22,9 +22,11 @@ __all__ = [
     "Header",
     "Network",
     "Outcome",
+    "Pkcs11Key",
     "Receipt",
     "Result",
     "SignedTransfer",
+    "SigningError",
     "StatementPart",
     "StatementSlot",
     "Status",

@@ -37,14 +37,21 @@ __all__ = [
 ]
 
 _T = TypeVar("_T")
-_SecretKeys: TypeAlias = Mapping[int, bytes]
+_SecretKeys: TypeAlias = Mapping[int, bytes | Pkcs11Key]
 _TlsPaths: TypeAlias = tuple[Path, Path, Path]
 _VerifierArguments: TypeAlias = tuple[str, str, Path | None, str]
 _NetworkFields: TypeAlias = tuple[
-    _VerifierArguments, list[tuple[int, str]], list[str], _TlsPaths | None, dict[int, bytes]
+    _VerifierArguments, list[tuple[int, str]], list[str], _TlsPaths | None, dict[int, bytes | Pkcs11Key]
 ]
 
 VERSION: str
+
+@final
+class Pkcs11Key:
+    def __new__(
+        cls, module: str | Path, token_label: str, key_label: str, pin_file: str | Path, public_key: bytes
+    ) -> Pkcs11Key: ...
+    def __getnewargs__(self) -> tuple[Path, str, str, Path, bytes]: ...
 
 @disjoint_base
 class EncodedBody:

@@ -9,7 +9,7 @@ from typing import Self, TextIO
 from uuid import UUID
 
 from . import _native
-from ._native import SignedTransfer
+from ._native import Pkcs11Key, SignedTransfer
 from .errors import UnavailableError
 from .follower import AsyncFollower
 from .genesis import Configuration, Genesis
@@ -55,7 +55,7 @@ class AsyncClient:
         *,
         tls: TlsFiles | None = None,
         timeout_s: float = 60,
-        secret_keys: Mapping[int, bytes] | None = None,
+        secret_keys: Mapping[int, bytes | Pkcs11Key] | None = None,
         validator_indexes: Mapping[str, int] | None = None,
         observer_urls: Sequence[str] = (),
     ) -> None:
@@ -109,7 +109,7 @@ class AsyncClient:
         return await self._waiter.run_task(self._client.check_transfers(list(transfers)))
 
     async def renew_transfers(
-        self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes]
+        self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes | Pkcs11Key]
     ) -> list[SignedTransfer | Result]:
         """Sign each transfer again with the later `expires_at_ms`, if it provably expired.
 

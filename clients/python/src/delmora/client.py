@@ -4,6 +4,7 @@ from collections.abc import Callable, Coroutine, Mapping, Sequence
 from functools import wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from ._native import Pkcs11Key
 from .async_client import AsyncClient, TlsFiles
 from .follower import AsyncFollower, Follower
 from .genesis import Genesis
@@ -43,7 +44,7 @@ class Client:
         *,
         tls: TlsFiles | None = None,
         timeout_s: float = 60,
-        secret_keys: Mapping[int, bytes] | None = None,
+        secret_keys: Mapping[int, bytes | Pkcs11Key] | None = None,
         validator_indexes: Mapping[str, int] | None = None,
         observer_urls: Sequence[str] = (),
     ) -> None:

@@ -22,3 +22,7 @@ class UnavailableError(TimeoutError):
 
 class AccessError(UnavailableError):
     """A certificate is expired or otherwise invalid, or lacks the role for the request. Retrying does not help."""
+
+
+class SigningError(UnavailableError):
+    """A hardware security module did not sign. Repeating the call is safe."""

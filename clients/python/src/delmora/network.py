@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from . import _native
-from ._native import SignedTransfer
+from ._native import Pkcs11Key, SignedTransfer
 from .async_client import AsyncClient, TlsFiles
 from .client import Client
 from .errors import MembershipError, UnavailableError
@@ -22,12 +22,12 @@ CONFIGURATION_TIMEOUT_S = 5
 
 @dataclass(frozen=True)
 class Network:
-    """`secret_keys` holds the 32-byte Ed25519 seeds by member, and `validator_indexes` the validator of each URL."""
+    """`secret_keys` holds an Ed25519 seed or a token by member, and `validator_indexes` the validator of each URL."""
 
     genesis: Genesis
     urls: list[str]
     tls: TlsFiles | None = None
-    secret_keys: dict[int, bytes] = field(default_factory=dict, repr=False)
+    secret_keys: dict[int, bytes | Pkcs11Key] = field(default_factory=dict, repr=False)
     validator_indexes: dict[str, int] = field(default_factory=dict)
     observer_urls: list[str] = field(default_factory=list)
 

@@ -6,7 +6,7 @@ from datetime import UTC, date, datetime, timedelta
 from uuid import UUID
 
 from . import _native
-from ._native import SignedTransfer
+from ._native import Pkcs11Key, SignedTransfer
 from .genesis import Genesis
 
 UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
@@ -31,13 +31,13 @@ class Transfer:
         """Return the signed form of the body, or raise ValueError that names the invalid field."""
         return _native.encode_body(self)
 
-    def sign(self, genesis: Genesis, secret_key: bytes) -> SignedTransfer:
-        """Sign with the debtor's 32-byte Ed25519 seed. The transfer needs `expires_at_ms` or a UUIDv7 id."""
+    def sign(self, genesis: Genesis, secret_key: bytes | Pkcs11Key) -> SignedTransfer:
+        """Sign with the debtor's 32-byte Ed25519 seed or token. The transfer needs `expires_at_ms` or a UUIDv7 id."""
         return sign_transfers(genesis, [self], {self.debtor_member: secret_key})[0]
 
 
 def sign_transfers(
-    genesis: Genesis, transfers: Iterable[Transfer], secret_keys: Mapping[int, bytes]
+    genesis: Genesis, transfers: Iterable[Transfer], secret_keys: Mapping[int, bytes | Pkcs11Key]
 ) -> list[SignedTransfer]:
     """Like `Transfer.sign` for each transfer, with one signature for up to 128 transfers of a debtor."""
     return _native.sign_transfers(genesis, list(transfers), secret_keys)

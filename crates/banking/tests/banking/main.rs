@@ -82,7 +82,7 @@ fn connect_network(mock: &MockNetwork) -> Network {
     Network {
         verifier: create_verifier(&mock.keys.genesis),
         client_config: ClientConfig::new(mock.endpoints.clone()),
-        member_keys: mock.keys.member_keys.clone(),
+        member_keys: Vec::from_iter(mock.keys.member_keys.iter().map(|key| key.clone().into())),
         state_directory: env!("CARGO_TARGET_TMPDIR").into(),
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::history::History;
 use crate::pool::Pool;
-use crate::submitter::AttemptQueue;
+use crate::signing_queue::SigningQueue;
 use crate::tip::{find_tip, wait_for_current_slot};
 use crate::{ClientConfig, Error};
 
@@ -32,7 +32,7 @@ pub struct MigrationProgress {
 /// The state that the submissions and lookups of one client share. None of it is needed for safety.
 pub(crate) struct Identity {
     pub pool: Arc<Pool>,
-    pub attempts: AttemptQueue,
+    pub attempts: SigningQueue,
     /// [`PROGRESS_INTERVAL`], except in tests.
     pub progress_interval: AtomicU64,
     max_history_transfer_count: u64,
@@ -67,7 +67,7 @@ pub(super) struct MemberState {
 impl Identity {
     pub fn new(pool: Arc<Pool>, config: &ClientConfig) -> Self {
         Self {
-            attempts: AttemptQueue::start_task(pool.clone(), config),
+            attempts: SigningQueue::start_task(pool.clone(), config),
             max_history_transfer_count: config.max_history_transfer_count,
             has_switched: AtomicBool::new(pool.verifier.get_switch_slot() == Some(Slot(1))),
             progress_interval: AtomicU64::new(PROGRESS_INTERVAL),

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use delmora_types::api::{EvidenceVerifier, compute_dated_deadline_ms};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    IdKind, Marker, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferKey,
+    IdKind, Marker, MemberId, Parameters, SigningKey, Transfer, TransferBody, TransferKey,
     derive_migrated_marker_id,
 };
 use tokio::sync::oneshot;
@@ -49,7 +49,7 @@ impl Identity {
     pub fn submit_marker(
         &self,
         marker: &TransferBody,
-        secret_key: &SecretKey,
+        secret_key: &SigningKey,
     ) -> impl Future<Output = Result<ProvedUse, Error>> + Send + use<> {
         let (member, (sender, receiver)) = (marker.debtor_member, oneshot::channel());
         match encode_marker(marker, &self.pool.verifier.get_parameters()) {

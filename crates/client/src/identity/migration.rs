@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{
-    ImportedId, Marker, MemberId, SecretKey, Slot, TransferKey, derive_migrated_marker_id,
+    ImportedId, Marker, MemberId, SigningKey, Slot, TransferKey, derive_migrated_marker_id,
     derive_progress_marker_id,
 };
 use futures_util::future::BoxFuture;
@@ -35,7 +35,7 @@ fn needs_import(key: TransferKey, debit: &Debit, window_ms: u64) -> bool {
 struct Migration {
     identity: Arc<Identity>,
     member: MemberId,
-    secret_key: SecretKey,
+    secret_key: SigningKey,
     /// The last slot before the switch.
     last_slot: Slot,
     /// The number of the next progress marker.
@@ -193,13 +193,13 @@ impl Identity {
     pub async fn complete_migration(
         self: &Arc<Self>,
         member: MemberId,
-        secret_key: Option<&SecretKey>,
+        secret_key: Option<&SigningKey>,
     ) -> Result<(), Error> {
         if self.has_switched() && self.is_known_migrated(member) {
             return Ok(());
         }
         let state = self.get_member(member);
-        let start_task = |secret_key: &SecretKey| {
+        let start_task = |secret_key: &SigningKey| {
             let (identity, state, secret_key) = (self.clone(), state.clone(), secret_key.clone());
             let task = tokio::spawn(async move {
                 let result = identity.migrate_if_needed(member, Some(secret_key)).await;
@@ -224,7 +224,7 @@ impl Identity {
     async fn migrate_if_needed(
         self: &Arc<Self>,
         member: MemberId,
-        secret_key: Option<SecretKey>,
+        secret_key: Option<SigningKey>,
     ) -> Result<(), Error> {
         let last_slot = self.require_switch("a migration").await?;
         let migrate = async {

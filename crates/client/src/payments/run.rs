@@ -8,7 +8,7 @@ use std::mem::take;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, MemberId, Parameters, SecretKey, Transfer, derive_renewal_id};
+use delmora_types::{Configuration, MemberId, Parameters, SigningKey, Transfer, derive_renewal_id};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::identity::{Caller, Selection, build_cancel_marker};
@@ -115,7 +115,7 @@ pub(super) struct Run<'a, K, V> {
 
 impl<'a, K, V, E> Run<'a, K, V>
 where
-    K: Fn(MemberId) -> Option<SecretKey>,
+    K: Fn(MemberId) -> Option<SigningKey>,
     V: FnMut(usize, PaymentResult) -> Result<(), E>,
     E: From<Error>,
 {

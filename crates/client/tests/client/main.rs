@@ -3,6 +3,7 @@
 mod bundles;
 mod configurations;
 mod expiries;
+mod external_keys;
 mod failover;
 mod hung_validators;
 mod migration;

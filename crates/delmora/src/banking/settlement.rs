@@ -10,12 +10,12 @@ use delmora_banking::network::Network;
 use delmora_banking::settlement::{
     describe_cycle, describe_enforcement, describe_terms, parse_cap, write_caps,
 };
-use delmora_client::{AppliedAction, Error};
+use delmora_client::{AppliedAction, Error, load_signing_key};
 use delmora_types::settlement::{
     AGENT_KEY_FILE, AgentAction, CapSetting, Cycle, InitialCap, MAX_CLOSED_CYCLE_COUNT,
     SettlementState,
 };
-use delmora_types::{MemberId, SecretKey, print_diagnostic, print_line};
+use delmora_types::{MemberId, SigningKey, print_diagnostic, print_line};
 
 use super::{NetworkArguments, run_until_interrupt};
 
@@ -85,15 +85,15 @@ pub struct AgentArguments {
 }
 
 impl AgentArguments {
-    fn load_key(&self) -> Result<SecretKey> {
+    fn load_key(&self) -> Result<SigningKey> {
         if let Some(path) = &self.key_file {
-            return SecretKey::load(path).context("--key-file");
+            return load_signing_key(path).context("--key-file");
         }
         ensure!(
             self.network.config.is_none(),
             "--config needs --key-file, the settlement agent's key"
         );
-        SecretKey::load(&self.network.devnet.join(AGENT_KEY_FILE)).context(
+        load_signing_key(self.network.devnet.join(AGENT_KEY_FILE)).context(
             "the devnet has no agent's key; create it with --net-debit-cap, or pass --key-file",
         )
     }

@@ -9,6 +9,7 @@ mod devnet;
 mod diagnostics;
 mod flood;
 mod full_disk;
+mod hardware_keys;
 mod host_faults;
 mod lagging_endpoints;
 mod local_network;

@@ -1,11 +1,13 @@
 //! Signs encoded bodies, with a fixed number of allocations for each bundle.
 
+use std::convert::Infallible;
+
 use bytes::Bytes;
 
 use super::run::get_hash_offset;
 use super::{BundleHeader, build_bundle_message, build_tree, check_transfer_count};
 use crate::multiproof::PartialTree;
-use crate::{Hash, SecretKey, Sibling, Transfer};
+use crate::{Hash, SecretKey, Sibling, Signature, Transfer};
 
 impl BundleHeader {
     /// Encodes each of the bundle's `bodies` as a run of its own. They share one allocation.
@@ -31,12 +33,14 @@ impl BundleHeader {
     }
 }
 
+type SignedBodies<'a> = (BundleHeader, PartialTree, Vec<&'a [u8]>);
+
 /// Signs the bodies of at least two `unsigned` transfers, and returns the bodies too.
-fn sign_bodies<'a>(
+fn sign_bodies<'a, E>(
     unsigned: &'a [Transfer],
     network_id: &Hash,
-    secret_key: &SecretKey,
-) -> (BundleHeader, PartialTree, Vec<&'a [u8]>) {
+    sign_message: impl FnOnce(&[u8]) -> Result<Signature, E>,
+) -> Result<SignedBodies<'a>, E> {
     check_transfer_count(unsigned.len()).expect("the transfers fit one bundle");
     let get_debtor = |item: &Transfer| item.as_ref().get_debtor_member();
     assert!(
@@ -50,9 +54,9 @@ fn sign_bodies<'a>(
     let header = BundleHeader {
         root: tree.root,
         transfer_count,
-        signature: secret_key.sign(&message),
+        signature: sign_message(&message)?,
     };
-    (header, tree, bodies)
+    Ok((header, tree, bodies))
 }
 
 impl Transfer {
@@ -61,13 +65,26 @@ impl Transfer {
     /// # Panics
     /// Unless they are 1 to [`crate::UnsignedBundle::MAX_TRANSFERS`] transfers of one debtor.
     pub fn sign_bundle(unsigned: &[Self], network_id: &Hash, secret_key: &SecretKey) -> Vec<Self> {
+        let sign_message = |message: &[u8]| Ok::<_, Infallible>(secret_key.sign(message));
+        let Ok(signed) = Self::try_sign_bundle(unsigned, network_id, sign_message);
+        signed
+    }
+
+    /// Like [`Self::sign_bundle`], with one call of `sign_message`.
+    pub fn try_sign_bundle<E>(
+        unsigned: &[Self],
+        network_id: &Hash,
+        sign_message: impl FnOnce(&[u8]) -> Result<Signature, E>,
+    ) -> Result<Vec<Self>, E> {
         if let [transfer] = unsigned {
             let transfer = transfer.as_ref();
-            let signature = secret_key.sign(&transfer.build_signed_message(network_id));
-            return vec![Self([transfer.get_body(), &signature.0].concat().into())];
+            let signature = sign_message(&transfer.build_signed_message(network_id))?;
+            return Ok(vec![Self(
+                [transfer.get_body(), &signature.0].concat().into(),
+            )]);
         }
-        let (header, tree, bodies) = sign_bodies(unsigned, network_id, secret_key);
-        header.encode_bundle(&tree, &bodies)
+        let (header, tree, bodies) = sign_bodies(unsigned, network_id, sign_message)?;
+        Ok(header.encode_bundle(&tree, &bodies))
     }
 
     /// Appends the encoding that a request has for the result of [`Self::sign_bundle`], without
@@ -82,7 +99,8 @@ impl Transfer {
             let signed = Self::sign_bundle(unsigned, network_id, secret_key);
             return output.extend_from_slice(signed[0].as_bytes());
         }
-        let (header, _, bodies) = sign_bodies(unsigned, network_id, secret_key);
+        let sign_message = |message: &[u8]| Ok::<_, Infallible>(secret_key.sign(message));
+        let Ok((header, _, bodies)) = sign_bodies(unsigned, network_id, sign_message);
         header.write_head(
             u128::MAX >> (u128::BITS as usize - bodies.len()),
             &[],

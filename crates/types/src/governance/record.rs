@@ -189,11 +189,8 @@ impl BorshDeserialize for GovernanceRecord {
     }
 }
 
-pub(super) fn build_suspension_message(
-    network_id: &Hash,
-    member: MemberId,
-    change_count: u64,
-) -> Vec<u8> {
+/// Returns what a member signs to suspend itself.
+pub fn build_suspension_message(network_id: &Hash, member: MemberId, change_count: u64) -> Vec<u8> {
     build_signed_message(
         "delmora/v2/suspension",
         &[
