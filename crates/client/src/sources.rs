@@ -149,6 +149,11 @@ impl Sources {
         }
     }
 
+    /// Moves reads away from a source whose valid replies are slow or short.
+    pub fn avoid_source(&self, source: SourceIndex) {
+        self.0.move_reads(source.0);
+    }
+
     /// Describes the latest failure of a source within the last `period`, or returns `"none"`.
     pub fn describe_last_failure(&self, period: Duration) -> String {
         let now = Instant::now();

@@ -42,6 +42,10 @@ fn ask_validators<T>(
             (validator, answer)
         };
         let endpoints = network.client_config.endpoints.iter();
+        ensure!(
+            endpoints.len() > 0,
+            "endpoints is empty; this command asks validators, not observers"
+        );
         let answers = join_all(endpoints.map(|endpoint| ask_validator(endpoint.validator)));
         Ok(BTreeMap::from_iter(answers.await))
     };

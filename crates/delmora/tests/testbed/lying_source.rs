@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 pub enum Lie {
     StreamedCertificate,
     StreamedResults,
+    RangeCertificate,
     State,
     KeyLists,
     PermanentRecords,
@@ -33,7 +34,9 @@ struct Shared {
     max_lie_count: usize,
     lie_counts: Mutex<BTreeMap<Lie, usize>>,
     is_withholding: AtomicBool,
+    has_stalled_streams: AtomicBool,
     has_old_blocks: AtomicBool,
+    is_truncating: AtomicBool,
     paths: Mutex<Vec<String>>,
 }
 
@@ -54,7 +57,9 @@ impl LyingSource {
             max_lie_count,
             lie_counts: Mutex::default(),
             is_withholding: AtomicBool::new(false),
+            has_stalled_streams: AtomicBool::new(false),
             has_old_blocks: AtomicBool::new(true),
+            is_truncating: AtomicBool::new(false),
             paths: Mutex::default(),
         });
         let server = shared.clone();
@@ -70,7 +75,7 @@ impl LyingSource {
         }
     }
 
-    /// While it is set, block streams stay open and carry nothing.
+    /// While it is set, block streams stay open and carry nothing, and range sync gets no block.
     pub fn set_withholding(&self, is_withholding: bool) {
         self.shared.is_withholding.store(is_withholding, Relaxed);
     }
@@ -78,6 +83,16 @@ impl LyingSource {
     /// Without them, a sync request for blocks is answered with [`SyncPayload::Unavailable`].
     pub fn set_has_old_blocks(&self, has_old_blocks: bool) {
         self.shared.has_old_blocks.store(has_old_blocks, Relaxed);
+    }
+
+    /// From now on, a sync reply with key lists or blocks has a single slot.
+    pub fn truncate_replies(&self) {
+        self.shared.is_truncating.store(true, Relaxed);
+    }
+
+    /// Block streams stay open and carry nothing from now on.
+    pub fn stall_streams(&self) {
+        self.shared.has_stalled_streams.store(true, Relaxed);
     }
 
     pub fn list_told_lies(&self) -> Vec<Lie> {
@@ -139,7 +154,17 @@ impl Shared {
             panic!("expected a sync reply");
         };
         let mut hashes = None;
+        let is_truncating = self.is_truncating.load(Relaxed);
         match &mut payload {
+            SyncPayload::KeyLists(lists) if is_truncating => lists.truncate(1),
+            SyncPayload::FinalizedBlocks(blocks) if is_truncating => blocks.truncate(1),
+            SyncPayload::CertifiedBlocks(_) if self.is_withholding.load(Relaxed) => {
+                payload = SyncPayload::Unavailable
+            }
+            SyncPayload::CertifiedBlocks(blocks) if self.should_tell(Lie::RangeCertificate) => {
+                let certificate = &mut blocks[0].certificate;
+                certificate.signatures = forge_signatures(&certificate.signatures);
+            }
             SyncPayload::State(_, tip) if self.should_tell(Lie::State) => {
                 let old = tip.link.chain_hash;
                 forge_results(tip);
@@ -205,7 +230,9 @@ impl Shared {
                 while let Some(mut item) =
                     BlockStreamItem::decode_next(&mut buffer, usize::MAX).unwrap()
                 {
-                    while self.is_withholding.load(Relaxed) {
+                    while self.is_withholding.load(Relaxed)
+                        || self.has_stalled_streams.load(Relaxed)
+                    {
                         tokio::time::sleep(Duration::from_millis(20)).await;
                     }
                     if let BlockStreamItem::Block(block) = &mut item {

@@ -12,6 +12,7 @@ use nix::sys::signal::Signal;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
 use serde_json::Value;
 use strum::EnumCount;
+use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use uuid::Uuid;
 
@@ -20,8 +21,6 @@ use crate::local_network::{Host, LocalNetwork};
 use crate::lying_source::{Lie, LyingSource};
 use crate::operators::*;
 use crate::support::*;
-
-const VALIDITY_MS: u64 = 60_000;
 
 /// Writes `observer.toml` in the new subdirectory `name` of `parent`, which has the genesis.
 fn create_observer(parent: &Path, name: &str, sources: &[&str], settings: &str) -> Host {
@@ -83,7 +82,9 @@ fn create_permanent_id() -> Uuid {
 
 /// Pays `id` through validator 0, and returns the transfer.
 fn pay_id(network: &LocalNetwork, id: Uuid) -> Transfer {
-    let transfer = sign_transfer(network, id, get_unix_time_ms() + VALIDITY_MS);
+    let window_ms = (network.keys.genesis.get_parameters()).get_deduplication_window_ms();
+    let validity_ms = window_ms * 3 / 4;
+    let transfer = sign_transfer(network, id, get_unix_time_ms() + validity_ms);
     wait_until("the transfer is finalized", || {
         submit_transfer(&network.hosts[0].api_address, &transfer).find("\"status\":\"finalized\"")
     });
@@ -318,12 +319,12 @@ fn observers_start_by_state_sync_and_survive_kills_and_lying_sources() {
     ids.iter().for_each(|id| assert_found(&first, *id));
     assert_proves_expiry(&network, &first);
     first.wait_for_text("/metrics", "delmora_archive_missing_slots 0");
-    assert_eq!(
-        source.list_told_lies().len(),
-        Lie::COUNT,
-        "{:?}",
-        source.list_told_lies()
-    );
+    // The stream can overtake range sync, which has a test of its own.
+    wait_until("the source has told every other lie", || {
+        let mut lies = source.list_told_lies();
+        lies.retain(|lie| *lie != Lie::RangeCertificate);
+        (lies.len() == Lie::COUNT - 1).then_some(())
+    });
 
     // Its first source always lies, and its second is an observer.
     let liar = LyingSource::start(&validator.api_address, usize::MAX);
@@ -351,16 +352,102 @@ fn observers_start_by_state_sync_and_survive_kills_and_lying_sources() {
 }
 
 #[test]
-fn an_observer_follows_the_switch_to_version_4_and_a_disjoint_validator_set() {
+fn an_observer_that_is_behind_needs_no_block_stream() {
+    let (network, _validators, directory) = start_network();
+    let source = LyingSource::start(&network.hosts[0].api_address, 2);
+    source.stall_streams();
+    network.hosts[0].wait_for_slot(20);
+    let observer = create_observer(directory.path(), "first", &[&source.address], "");
+    let process = spawn_observer(&observer);
+    observer.wait_until_ready();
+    observer.wait_for_slot(20);
+    assert_eq!(source.list_told_lies(), [Lie::RangeCertificate]);
+    assert_archive_is_complete(&network, &observer, process);
+}
+
+#[test]
+fn an_observer_leaves_a_source_that_sends_history_slot_by_slot() {
+    let (network, _validators, directory) = start_network_with(50, 16);
+    network.hosts[0].wait_for_slot(200);
+    let sources = [0, 1].map(|index| LyingSource::start(&network.hosts[index].api_address, 0));
+    sources[0].truncate_replies();
+    sources
+        .iter()
+        .for_each(|source| source.set_withholding(true));
+    let addresses = [&*sources[0].address, &sources[1].address];
+    let observer = create_observer(
+        directory.path(),
+        "first",
+        &addresses,
+        "max_replayed_slots = 0",
+    );
+    let _process = spawn_observer(&observer);
+    wait_until("the observer has skipped slots", || {
+        observer.read_log().find("skipping to a state")
+    });
+    observer.wait_for_slot(1);
+    observer.wait_for_text("/metrics", "delmora_archive_missing_slots 0");
+    assert!(sources[1].has_served("/v1/sync"));
+}
+
+fn start_version_3_network(window_ms: u64) -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
     let parameters = Parameters {
         slot_interval_ms: 100,
         window: 8,
+        deduplication_window_ms: Some(window_ms),
         ..Parameters::new(get_unix_time_ms())
     };
     let network = LocalNetwork::with_version(3, 4, parameters, false);
     let directory = network.create_operator_directory();
-    let retiring = Vec::from_iter(network.hosts.iter().map(Host::spawn_validator));
+    let validators = Vec::from_iter(network.hosts.iter().map(Host::spawn_validator));
     network.hosts.iter().for_each(Host::wait_until_ready);
+    (network, validators, directory)
+}
+
+fn switch_to_version_4(network: &LocalNetwork, path: &Path) {
+    wait_until("the peers report protocol version 4", || {
+        let status = fetch_response(&network.hosts[0].api_address, "/v1/status")?;
+        (status.matches("\"supported_protocol_version\":4").count() == 3).then_some(())
+    });
+    run_successfully(
+        path,
+        &approve_change(path, "switch", "--protocol-version 4", 0..4),
+    );
+}
+
+/// KB405. No key list that the state sync fetches has the id.
+#[test]
+fn an_observer_that_skipped_a_post_dated_id_of_version_3_does_not_call_it_unknown() {
+    let (network, _validators, directory) = start_version_3_network(4000);
+    let (path, validator) = (directory.path(), &network.hosts[0]);
+    let id =
+        uuid::Builder::from_unix_timestamp_millis(get_unix_time_ms() + 600_000, &rand::random());
+    let id = id.into_uuid();
+    pay_id(&network, id);
+    switch_to_version_4(&network, path);
+    validator.wait_for_slot(validator.fetch_metric("delmora_finalized_slot") + 200);
+
+    let source = LyingSource::start(&validator.api_address, 0);
+    source.set_has_old_blocks(false);
+    source.set_withholding(true);
+    let observer = create_observer(path, "first", &[&source.address], "");
+    let _process = spawn_observer(&observer);
+    wait_until("the observer has skipped slots", || {
+        observer.read_log().find("skipping to a state")
+    });
+    source.set_withholding(false);
+    observer.wait_until_ready();
+    let result = fetch_json(&observer.api_address, &format!("/v1/transfers/0/{id}")).unwrap();
+    assert_eq!(result["status"], "indeterminate");
+    assert!(
+        !result["reason"].as_str().unwrap().contains("lags"),
+        "{result}"
+    );
+}
+
+#[test]
+fn an_observer_follows_the_switch_to_version_4_and_a_disjoint_validator_set() {
+    let (network, retiring, directory) = start_version_3_network(3_600_000);
     let (path, first_port) = (directory.path(), find_free_ports());
     let get_address = |offset: u16| format!("127.0.0.1:{}", first_port + offset);
     let sources = [&*network.hosts[0].api_address, &get_address(7)];
@@ -370,14 +457,7 @@ fn an_observer_follows_the_switch_to_version_4_and_a_disjoint_validator_set() {
     pay_id(&network, ids[0]);
     assert_found(&first, ids[0]);
 
-    wait_until("the peers report protocol version 4", || {
-        let status = fetch_response(sources[0], "/v1/status")?;
-        (status.matches("\"supported_protocol_version\":4").count() == 3).then_some(())
-    });
-    run_successfully(
-        path,
-        &approve_change(path, "switch", "--protocol-version 4", 0..4),
-    );
+    switch_to_version_4(&network, path);
     pay_id(&network, ids[1]);
     assert_found(&first, ids[1]);
 

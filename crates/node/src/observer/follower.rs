@@ -10,8 +10,9 @@ use delmora_core::{
     StopReason, VerifiedState, get_anchored_state_slot, get_max_replayed_lag, restore_state,
 };
 use delmora_persistence::LedgerTask;
-use delmora_types::{CertifiedBlock, Configuration, FinalizedBlock, Slot};
+use delmora_types::{CertifiedBlock, ChainLink, Configuration, FinalizedBlock, Slot};
 
+use super::range_sync::{RangeSync, is_behind};
 use super::retry::pause_after_error;
 use super::state::{ObserverState, Progress};
 use super::sync_request::fetch_reply;
@@ -48,7 +49,7 @@ pub(super) async fn follow_chain(state: Arc<ObserverState>, ledger: Sender<Ledge
 }
 
 struct Delivery<'a> {
-    state: &'a ObserverState,
+    state: &'a Arc<ObserverState>,
     ledger: Sender<LedgerTask>,
     /// The configuration proofs that the ledger has, or was handed.
     proof_count: u64,
@@ -58,30 +59,71 @@ impl Delivery<'_> {
     /// It is cancel safe: the next call continues after the delivered slot.
     async fn deliver_blocks(&mut self) -> Infallible {
         let (state, mut throttle) = (self.state, LogThrottle::default());
+        loop {
+            // The stream continues until a source has answered, which release 0.4.0 never does.
+            let (range_sync, first) = tokio::select! {
+                never = self.deliver_streamed_blocks() => match never {},
+                started = start_range_sync(state) => started,
+            };
+            if let Err(error) = self.deliver_range(range_sync, first).await {
+                pause_after_error("fetch the next block", error, &mut throttle).await;
+            }
+        }
+    }
+
+    /// The anchor of a later block checks the execution of these (S1).
+    async fn deliver_range(
+        &mut self,
+        mut range_sync: RangeSync,
+        first: CertifiedBlock,
+    ) -> Result<(), Error> {
+        let mut next = Some(first);
+        while let Some(certified) = next {
+            if certified.certificate.slot > self.state.get_progress().delivered_slot {
+                self.wait_for_capacity().await;
+                self.deliver_block(certified, None);
+            }
+            next = range_sync.fetch_next_block().await?;
+        }
+        Ok(())
+    }
+
+    async fn deliver_streamed_blocks(&mut self) -> Infallible {
+        let (state, mut throttle) = (self.state, LogThrottle::default());
         let first_slot = state.get_progress().delivered_slot.next();
         let mut follower = state.sources.follow_blocks(first_slot);
-        let window = state.node.genesis.get_parameters().window;
         loop {
-            let slot = state.get_progress().delivered_slot.next();
-            // G3: the executed state then has the configuration of `slot`.
-            let max_distance = MAX_UNEXECUTED_SLOTS.min(window);
-            (state.wait_for_progress(|progress| progress.published_slot + max_distance >= slot))
-                .await;
-            self.require_support(slot).await;
+            self.wait_for_capacity().await;
             match follower.next_block().await {
                 Ok(finalized) => {
                     if let Some(evidence) = follower.build_evidence() {
                         state.insert_proof(evidence.proof);
                     }
-                    self.deliver_block(finalized.expect("the range has no end"));
+                    // The source's outcomes are dropped: the ledger stores its own.
+                    let FinalizedBlock {
+                        block,
+                        certificate,
+                        link,
+                        ..
+                    } = finalized.expect("the range has no end");
+                    self.deliver_block(CertifiedBlock { block, certificate }, Some(link));
                 }
                 Err(error) => pause_after_error("fetch the next block", error, &mut throttle).await,
             }
         }
     }
 
-    /// Stops the observer, and never completes, if this release lacks the protocol version of `slot`.
-    async fn require_support(&self, slot: Slot) {
+    /// Waits until the ledger can take the next slot. It stops the observer, and never completes, if
+    /// this release lacks the protocol version of that slot.
+    async fn wait_for_capacity(&self) {
+        let slot = self.state.get_progress().delivered_slot.next();
+        // G3: the executed state then has the configuration of `slot`.
+        let max_distance =
+            MAX_UNEXECUTED_SLOTS.min(self.state.node.genesis.get_parameters().window);
+        (self
+            .state
+            .wait_for_progress(|progress| progress.published_slot + max_distance >= slot))
+        .await;
         let chain_state = self.state.node.reader.get_state();
         let configuration = chain_state.get_governance().get_configuration(slot);
         let version = configuration.get_protocol_version();
@@ -91,23 +133,16 @@ impl Delivery<'_> {
         }
     }
 
-    /// The source's outcomes are dropped: the ledger stores its own, if they yield the proved link.
-    fn deliver_block(&mut self, finalized: FinalizedBlock) {
-        let FinalizedBlock {
-            block,
-            certificate,
-            link,
-            ..
-        } = finalized;
-        let tasks = [
-            LedgerTask::CheckLink(block.clone(), link),
-            LedgerTask::Finalize {
-                block: CertifiedBlock { block, certificate },
-                // The validators hold the block durably, so its publication awaits no fsync.
-                is_logged: true,
-            },
-        ];
-        self.deliver_tasks(link.slot, tasks);
+    /// With `proved_link`, the ledger stores the block only if its execution yields that.
+    fn deliver_block(&mut self, certified: CertifiedBlock, proved_link: Option<ChainLink>) {
+        let slot = certified.certificate.slot;
+        let check = proved_link.map(|link| LedgerTask::CheckLink(certified.block.clone(), link));
+        let finalization = LedgerTask::Finalize {
+            block: certified,
+            // The validators hold the block durably, so its publication awaits no fsync.
+            is_logged: true,
+        };
+        self.deliver_tasks(slot, check.into_iter().chain([finalization]));
     }
 
     /// Sends the configuration proofs that are new, and then `tasks`, which advance the ledger to `slot`.
@@ -122,6 +157,20 @@ impl Delivery<'_> {
             drop(self.ledger.send(task));
         }
         (self.state.progress).send_modify(|progress| progress.delivered_slot = slot);
+    }
+}
+
+/// Returns a range sync and its first block, once the observer is behind and a source supplies that.
+async fn start_range_sync(state: &Arc<ObserverState>) -> (RangeSync, CertifiedBlock) {
+    let mut throttle = LogThrottle::default();
+    loop {
+        state.wait_for_progress(is_behind).await;
+        let mut range_sync = RangeSync::new(state);
+        match range_sync.fetch_next_block().await {
+            Ok(Some(certified)) => return (range_sync, certified),
+            Ok(None) => {}
+            Err(error) => pause_after_error("fetch missed blocks", error, &mut throttle).await,
+        }
     }
 }
 

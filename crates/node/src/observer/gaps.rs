@@ -10,12 +10,11 @@ use delmora_core::message::{SyncContent, SyncReply, SyncRequest};
 use delmora_core::{GapReport, GapRules, GapVerifier, Restoration, get_restoration_pause_ms};
 use delmora_types::{Gap, GapContent, Hash, Slot};
 use tokio::sync::{Mutex, mpsc};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::retry::pause_after_error;
 use super::state::{MAX_LAG, ObserverState};
-use super::sync_request::{Reply, fetch_reply};
+use super::sync_request::{PendingReply, Reply};
 use crate::log_throttle::LogThrottle;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -137,7 +136,7 @@ struct Download {
     slot_count: u64,
     /// Below the length of the last incomplete reply. It grows by one with each complete one.
     max_slot_count: u64,
-    requests: VecDeque<(SyncRequest, JoinSet<Result<Reply, Error>>)>,
+    requests: VecDeque<(SyncRequest, PendingReply)>,
 }
 
 impl Download {
@@ -167,21 +166,24 @@ impl Download {
                 slot_count: self.slot_count.min(self.last.0 - self.first.0 + 1),
             };
             self.last = self.last.saturating_sub(request.slot_count);
-            let (state, mut task) = (Arc::clone(&self.state), JoinSet::new());
-            task.spawn(async move { fetch_reply(&state, request).await });
-            self.requests.push_back((request, task));
+            self.requests
+                .push_back((request, PendingReply::send_request(&self.state, request)));
         }
-        let (request, mut task) = self.requests.pop_front().expect("slots remain");
-        let reply = (task.join_next().await.and_then(Result::ok)).ok_or(Error::Closed)??;
+        let (request, pending) = self.requests.pop_front().expect("slots remain");
+        let reply = pending.wait_for_reply().await?;
+        let max_bytes =
+            SyncReply::get_max_bytes(self.state.verifier.get_configuration().get_parameters());
         if reply.slot_count < request.slot_count {
+            // A source could otherwise prolong the download with needlessly short replies.
+            if reply.byte_count < max_bytes / 4 {
+                self.state.history_sources.avoid_source(reply.source);
+            }
             // The later requests would leave a hole.
             self.requests.clear();
             self.last = request.last.saturating_sub(reply.slot_count);
             self.max_slot_count = (reply.slot_count * 3 / 4).max(1);
             self.slot_count = self.max_slot_count;
         } else {
-            let max_bytes =
-                SyncReply::get_max_bytes(self.state.verifier.get_configuration().get_parameters());
             let fitting_count =
                 (max_bytes * 3 / 4) as u64 * reply.slot_count / reply.byte_count as u64;
             self.max_slot_count = (self.max_slot_count + 1).min(SyncRequest::MAX_SLOT_COUNT);

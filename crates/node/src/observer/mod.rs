@@ -10,6 +10,7 @@ mod config;
 mod follower;
 mod gaps;
 mod monitor;
+mod range_sync;
 mod retry;
 mod state;
 mod sync_request;

@@ -1,4 +1,4 @@
-//! Asks the sources for the tip of the chain while the observer lags, and opens the API at that tip.
+//! Asks the sources for the tip of the chain while the observer is behind, and opens the API at that tip.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,19 +11,21 @@ use super::state::{MAX_LAG, ObserverState, Progress};
 use crate::log_throttle::LogThrottle;
 
 const TIP_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A stream that keeps up has less.
+const MIN_POLLING_LAG: Duration = Duration::from_millis(1500);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The tip is polled again after this time without a proof.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn monitor_sources(state: Arc<ObserverState>, api: Api) {
     let mut throttle = LogThrottle::default();
-    while let Err(error) = update_network_slot(&state).await {
+    while let Err(error) = state.update_network_slot().await {
         pause_after_error("fetch the finalized slot", error, &mut throttle).await;
     }
     let poll_tips = async {
         loop {
             sleep(TIP_POLL_INTERVAL).await;
-            if state.get_progress().get_lag() > MAX_LAG
+            if state.get_progress().get_lag() > MIN_POLLING_LAG
                 && let Err(error) = poll_tip(&state).await
             {
                 pause_after_error("fetch the finalized slot", error, &mut throttle).await;
@@ -33,15 +35,8 @@ pub(super) async fn monitor_sources(state: Arc<ObserverState>, api: Api) {
     tokio::join!(poll_tips, open_api(&state, &api));
 }
 
-async fn update_network_slot(state: &ObserverState) -> Result<(), delmora_client::Error> {
-    let slot = state.sources.fetch_finalized_slot().await?;
-    (state.progress)
-        .send_modify(|progress| progress.network_slot = progress.network_slot.max(slot));
-    Ok(())
-}
-
 async fn poll_tip(state: &ObserverState) -> Result<(), delmora_client::Error> {
-    update_network_slot(state).await?;
+    state.update_network_slot().await?;
     let Progress {
         published_slot,
         network_slot,

@@ -63,6 +63,13 @@ impl ObserverState {
         drop(self.progress.subscribe().wait_for(is_reached).await);
     }
 
+    pub async fn update_network_slot(&self) -> Result<(), delmora_client::Error> {
+        let slot = self.sources.fetch_finalized_slot().await?;
+        (self.progress)
+            .send_modify(|progress| progress.network_slot = progress.network_slot.max(slot));
+        Ok(())
+    }
+
     pub fn is_index_complete(&self) -> bool {
         self.node.reader.list_missing_ranges().is_empty()
     }

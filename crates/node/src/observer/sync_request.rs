@@ -1,10 +1,16 @@
 //! One sync request to the sources (R10), and the checks of its reply that need no chain hash.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use delmora_client::{Error, ProofVerifier, SourceIndex};
 use delmora_core::Message;
 use delmora_core::message::{SyncPayload, SyncRequest};
+use tokio::task::JoinSet;
 
 use super::state::ObserverState;
+
+const SLOW_REPLY_THRESHOLD: Duration = Duration::from_secs(2);
 
 /// A reply that answers its request. Its blocks are certified.
 pub(super) struct Reply {
@@ -35,6 +41,14 @@ fn verify_reply(
         SyncPayload::FinalizedBlocks(blocks) => {
             (blocks.iter()).try_for_each(|block| verifier.verify_block(block))?
         }
+        SyncPayload::CertifiedBlocks(blocks) => {
+            let history = verifier.get_history();
+            history.check_trusted_number()?;
+            blocks.iter().try_for_each(|certified| {
+                let (configuration, verifier) = history.get_signers(certified.certificate.slot);
+                certified.verify(configuration, verifier)
+            })?
+        }
         SyncPayload::State(_, tip) => verifier.verify_block(tip)?,
         _ => payload.check_hashes().map_err(reject_reply)?,
     }
@@ -45,6 +59,7 @@ pub(super) async fn fetch_reply(
     state: &ObserverState,
     request: SyncRequest,
 ) -> Result<Reply, Error> {
+    let started_at = Instant::now();
     let body = borsh::to_vec(&request).expect("a request has no sequence");
     let verify = |bytes: &[u8]| {
         let verified = verify_reply(&state.verifier, &request, bytes)?;
@@ -52,10 +67,29 @@ pub(super) async fn fetch_reply(
     };
     let (source, ((payload, slot_count), byte_count)) =
         (state.history_sources.fetch_sync_reply(body, verify)).await?;
+    // A source could otherwise prolong a download at will, with valid replies.
+    if started_at.elapsed() > SLOW_REPLY_THRESHOLD {
+        state.history_sources.avoid_source(source);
+    }
     Ok(Reply {
         source,
         payload,
         slot_count,
         byte_count,
     })
+}
+
+/// A [`fetch_reply`] in a task of its own. Dropping it cancels the request.
+pub(super) struct PendingReply(JoinSet<Result<Reply, Error>>);
+
+impl PendingReply {
+    pub fn send_request(state: &Arc<ObserverState>, request: SyncRequest) -> Self {
+        let (state, mut task) = (Arc::clone(state), JoinSet::new());
+        task.spawn(async move { fetch_reply(&state, request).await });
+        Self(task)
+    }
+
+    pub async fn wait_for_reply(mut self) -> Result<Reply, Error> {
+        (self.0.join_next().await.and_then(Result::ok)).ok_or(Error::Closed)?
+    }
 }
