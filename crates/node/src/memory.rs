@@ -7,7 +7,7 @@ use delmora_core::{
 };
 use delmora_network::get_max_message_memory_bytes;
 use delmora_persistence::MAX_GROUP_BYTES;
-use delmora_storage::LedgerOptions;
+use delmora_storage::{IndexOptions, LedgerOptions};
 
 /// Code, stacks, logs, metrics and the buffers of 300 peer links.
 /// This one is an allowance, not a limit.
@@ -33,7 +33,11 @@ pub(crate) fn list_memory_budgets(
             limits.max_pending_bytes + limits.get_cached_block_bytes() + SKIPPED_REPEAT_BYTES,
         ),
         ("batch pool", get_max_pool_bytes(max_block_bytes)),
-        ("index", options.index.get_max_memory_bytes()),
+        (
+            "index",
+            options.index.get_max_memory_bytes()
+                + IndexOptions::get_recent_entry_bytes(max_block_bytes),
+        ),
         ("WAL", MAX_GROUP_BYTES),
         (
             "archive",

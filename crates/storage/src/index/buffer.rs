@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ahash::AHashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{IndexUpdate, MemberId, TransferKey};
 use hashbrown::HashTable;
@@ -43,6 +44,37 @@ impl LatestIdTimes {
     }
 }
 
+/// Bounds on the times of each member's UUIDv7s in some tables. A bank sends its ids about in order,
+/// so this excludes the tables also while its backlog is older than other members' ids. It is not stored.
+#[derive(Clone, Default)]
+pub(super) struct MemberIdTimes {
+    /// The bound for all members, from the tables that existed at the start.
+    min_ms: u64,
+    times_ms: AHashMap<MemberId, u64>,
+}
+
+impl MemberIdTimes {
+    pub fn new(min_ms: u64) -> Self {
+        Self {
+            min_ms,
+            times_ms: AHashMap::new(),
+        }
+    }
+
+    pub fn get_bound_ms(&self, member: MemberId) -> u64 {
+        (self.times_ms.get(&member)).map_or(self.min_ms, |time_ms| self.min_ms.max(*time_ms))
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        (other.times_ms.iter()).for_each(|(member, time_ms)| self.add_id(*member, *time_ms));
+    }
+
+    fn add_id(&mut self, member: MemberId, time_ms: u64) {
+        let latest_ms = self.times_ms.entry(member).or_default();
+        *latest_ms = time_ms.max(*latest_ms);
+    }
+}
+
 /// Unsorted entries.
 pub(super) struct EntryBuffer {
     pub entries: Vec<Entry>,
@@ -50,6 +82,7 @@ pub(super) struct EntryBuffer {
     /// The ids that were ahead of the chain when they were inserted. They stay out of
     /// [`Bounds::latest_id_time_ms`], so they cost only their own member reads.
     pub future_ids: LatestIdTimes,
+    pub member_times: MemberIdTimes,
     /// The ids whose entry ends before their range does. Only versions 2 and 3 make such entries.
     pub post_dated_ids: LatestIdTimes,
 }
@@ -64,6 +97,7 @@ impl EntryBuffer {
                 latest_id_time_ms: 0,
             },
             future_ids: LatestIdTimes::default(),
+            member_times: MemberIdTimes::default(),
             post_dated_ids: LatestIdTimes::default(),
         }
     }
@@ -76,6 +110,13 @@ impl EntryBuffer {
         updates: &[IndexUpdate],
         retention: Interval,
     ) {
+        for updates in updates.chunk_by(|a, b| a.key.debtor_member == b.key.debtor_member) {
+            if let Some(time_ms) =
+                (updates.iter().filter_map(|update| update.key.get_time_ms())).max()
+            {
+                (self.member_times).add_id(updates[0].key.debtor_member, time_ms);
+            }
+        }
         for update @ IndexUpdate { key, entry } in updates {
             self.post_dated_ids.add_post_dated_id(update, tip.window_ms);
             let entry = Entry::new(context.hash_key.compute_hash(key), entry);
@@ -156,6 +197,7 @@ impl Memtable {
             entries,
             bounds,
             future_ids,
+            member_times,
             post_dated_ids,
         } = &mut self.buffer;
         for entry in &slot_buffer.entries {
@@ -169,13 +211,15 @@ impl Memtable {
         }
         *bounds = bounds.get_hull(slot_buffer.bounds);
         future_ids.add_all(&slot_buffer.future_ids);
+        member_times.add_all(&slot_buffer.member_times);
         post_dated_ids.add_all(&slot_buffer.post_dated_ids);
         self.tip = tip;
     }
 
-    /// Returns whether it holds `factor` times the entries or slots at which a flush is due.
-    pub fn exceeds_limit(&self, factor: u64) -> bool {
-        self.buffer.entries.len() as u64 > factor * self.flush_entry_count
+    /// Returns whether it holds `factor` times the entries or slots at which a flush is due, apart from
+    /// `slack_count` entries.
+    pub fn exceeds_limit(&self, factor: u64, slack_count: u64) -> bool {
+        self.buffer.entries.len() as u64 > factor * self.flush_entry_count + slack_count
             || self.tip.link.slot.0 + 1 - self.buffer.bounds.slots.first
                 >= factor * self.flush_slot_count
     }

@@ -66,10 +66,20 @@ fn decode_entries(entries: &[Option<Entry>]) -> Vec<Option<IndexEntry>> {
 
 impl Manifest {
     /// Returns the highest `latest_id_time_ms` of the live tables, if there is one.
-    fn find_latest_id_time_ms(&self) -> Option<u64> {
+    pub fn find_latest_id_time_ms(&self) -> Option<u64> {
         let shard_tables = self.tree.shards.iter().flat_map(|shard| &shard.tables);
         let tables = self.tree.root.iter().chain(shard_tables);
         (tables.map(|table| table.descriptor.bounds.latest_id_time_ms)).max()
+    }
+
+    /// Returns a time such that only live tables with at least that `latest_id_time_ms` can hold `key`.
+    #[inline]
+    fn get_ordered_time_ms(&self, key: &TransferKey) -> u64 {
+        let time_ms = self.future_ids.get_ordered_time_ms(key);
+        match &self.member_times {
+            Some(times) if time_ms > times.get_bound_ms(key.debtor_member) => u64::MAX,
+            _ => time_ms,
+        }
     }
 
     /// Returns the reads of live tables for `hashes`, each of which has an index into `keys`.
@@ -82,7 +92,7 @@ impl Manifest {
         let (mut probes, mut candidates) = (Vec::new(), Vec::new());
         for group in std::mem::take(hashes).chunks(FILTER_GROUP_KEY_COUNT) {
             for &(key_index, hash) in group {
-                let time_ms = self.future_ids.get_ordered_time_ms(&keys[key_index]);
+                let time_ms = self.get_ordered_time_ms(&keys[key_index]);
                 let shard = &self.tree.shards[self.tree.find_shard_index(hash.get_position())];
                 let previous_count = candidates.len();
                 for table in self.tree.root.iter().chain(&shard.tables) {
@@ -105,6 +115,27 @@ impl Manifest {
         }
         probes
     }
+
+    /// Like [`Self::plan_probes`], for the latest entries. It sets those that need no read in `entries`,
+    /// and removes them from `hashes` too.
+    fn plan_reads(
+        &self,
+        keys: &[TransferKey],
+        hashes: &mut Vec<(usize, KeyHash)>,
+        entries: &mut [Option<Entry>],
+    ) -> Vec<Probe<'_>> {
+        let mut probes = self.plan_probes(keys, hashes);
+        let probe_count = probes.len();
+        probes.retain(|probe| {
+            let entry = &mut entries[probe.key_index];
+            *entry = entry.or_else(|| self.flushed.find_entry(&self.tip, probe.hash));
+            entry.is_none()
+        });
+        if probes.len() < probe_count {
+            hashes.retain(|(index, _)| entries[*index].is_none());
+        }
+        probes
+    }
 }
 
 impl DiskIndex {
@@ -119,8 +150,7 @@ impl DiskIndex {
         let manifest = self.get_manifest();
         let latest_ms = manifest.find_latest_id_time_ms();
         // A new dated id is in no table, so only its execution hashes it.
-        let may_be_stored =
-            |key: &&_| Some(manifest.future_ids.get_ordered_time_ms(key)) <= latest_ms;
+        let may_be_stored = |key: &&_| Some(manifest.get_ordered_time_ms(key)) <= latest_ms;
         let keys = Vec::from_iter(keys.iter().filter(may_be_stored).copied());
         keys.chunks(PREFETCH_GROUP_KEY_COUNT).try_for_each(|group| {
             let _guard = self.read_lock.lock();
@@ -131,7 +161,9 @@ impl DiskIndex {
     /// Like [`Self::look_up_keys`], but returns `None` instead of doing I/O or failing.
     pub fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
         let mut lookup = self.search_memory(keys).ok()?;
-        let probes = lookup.manifest.plan_probes(keys, &mut lookup.unresolved);
+        let probes = lookup
+            .manifest
+            .plan_reads(keys, &mut lookup.unresolved, &mut lookup.entries);
         probes.is_empty().then(|| decode_entries(&lookup.entries))
     }
 
@@ -173,7 +205,7 @@ impl DiskIndex {
             manifest,
             last_slot,
         } = self.search_memory(keys)?;
-        let probes = manifest.plan_probes(keys, &mut unresolved);
+        let probes = manifest.plan_reads(keys, &mut unresolved, &mut entries);
         let read_count = run_probes(&probes, &mut |index, entry| {
             entry.update_latest(&mut entries[index])
         })?;
@@ -200,7 +232,10 @@ impl TransferIndex for DiskIndex {
         let (mut entries, mut indexes) = (Vec::with_capacity(keys.len()), Vec::new());
         for group in keys.chunks(SEARCH_GROUP_KEY_COUNT) {
             let mut lookup = self.search_memory(group)?;
-            let probes = lookup.manifest.plan_probes(group, &mut lookup.unresolved);
+            let probes =
+                lookup
+                    .manifest
+                    .plan_reads(group, &mut lookup.unresolved, &mut lookup.entries);
             indexes.extend(probes.iter().map(|probe| entries.len() + probe.key_index));
             entries.extend((lookup.entries.iter()).map(|entry| entry.map(Entry::to_index_entry)));
         }

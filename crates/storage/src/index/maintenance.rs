@@ -1,6 +1,7 @@
 //! Changes of the manifest: flushes, paced merges and the replacement of lost tables.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use delmora_types::Slot;
 use parking_lot::MutexGuard;
@@ -9,6 +10,7 @@ use super::history_list::HistoryItem;
 use super::interval::Interval;
 use super::manifest::{Manifest, ManifestFiles};
 use super::merge::Merge;
+use super::options::MEMTABLE_SLACK_DIVISOR;
 use super::policy::Policy;
 use super::table::{Table, report_lost_table, select_random_page};
 use super::table_writer::NewTable;
@@ -155,8 +157,10 @@ impl Maintenance<'_> {
         if let Some(memtable) = frozen.filter(|memtable| memtable.tip.link.slot <= durable_slot) {
             self.reserve_root_table()?;
             let table = memtable.buffer.write_table(&self.index.context)?;
+            let recent_count = self.index.recent_entry_count.load(Relaxed);
             self.change_manifest(|manifest| {
                 manifest.tip = memtable.tip;
+                (manifest.flushed).push_memtable(memtable.clone(), recent_count);
                 manifest.add_table(&memtable.buffer, table);
                 manifest.add_gaps([]);
             });
@@ -262,14 +266,15 @@ impl DiskIndex {
 
     /// Returns whether execution waits for the background steps, or soon would.
     pub(crate) fn is_overdue(&self) -> bool {
-        let is_flush_late = self.state.lock().active.exceeds_limit(1);
+        let is_flush_late = self.state.lock().active.exceeds_limit(1, 0);
         is_flush_late || create_policy(&self.context, &self.get_manifest()).is_overdue()
     }
 
     /// Returns whether [`Self::flush_memtable`] must precede the next insertion, because the
     /// background steps have fallen behind.
     pub fn is_memtable_full(&self) -> bool {
-        self.state.lock().active.exceeds_limit(2)
+        let slack_count = self.recent_entry_count.load(Relaxed) / MEMTABLE_SLACK_DIVISOR;
+        self.state.lock().active.exceeds_limit(2, slack_count)
     }
 
     /// Writes the frozen memtable, unless it has a slot after `durable_slot`.

@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{Hash, Slot};
 
 use super::IndexTip;
-use super::buffer::{EntryBuffer, LatestIdTimes};
+use super::buffer::{EntryBuffer, LatestIdTimes, MemberIdTimes};
 use super::entry::{HashKey, PERMANENT_MS};
+use super::flushed::FlushedMemtables;
 use super::gap::Gap;
 use super::history_list::History;
 use super::interval::Interval;
@@ -38,6 +39,11 @@ pub(super) struct Manifest<T = Table> {
     pub hash_key: HashKey,
     pub tip: IndexTip,
     pub future_ids: LatestIdTimes,
+    /// It covers the tables of `tree`, apart from `future_ids`. `None` until the index is open.
+    #[borsh(skip)]
+    pub member_times: Option<MemberIdTimes>,
+    #[borsh(skip)]
+    pub flushed: FlushedMemtables,
     /// It is stored in the trailer of version 5.
     #[borsh(skip)]
     pub post_dated: PostDatedRecord,
@@ -58,6 +64,8 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             hash_key,
             tip,
             future_ids: LatestIdTimes::default(),
+            member_times: None,
+            flushed: FlushedMemtables::default(),
             post_dated: PostDatedRecord::default(),
             tree: Tree::default(),
             history: History::default(),
@@ -102,6 +110,8 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             hash_key: self.hash_key,
             tip: self.tip,
             future_ids: self.future_ids.clone(),
+            member_times: None,
+            flushed: FlushedMemtables::default(),
             post_dated: self.post_dated.clone(),
             tree: self.tree.convert_tables(convert)?,
             history: self.history.clone(),
@@ -145,6 +155,7 @@ impl Manifest {
     pub fn discard_slots(&mut self, genesis_tip: IndexTip) -> Vec<Table> {
         (self.tip, self.history) = (genesis_tip, Default::default());
         self.post_dated = PostDatedRecord::default();
+        self.flushed = FlushedMemtables::default();
         self.discard_tables(|table| table.descriptor.bounds.slots.last > 0)
     }
 
@@ -190,6 +201,7 @@ impl Manifest {
     /// Adds the result of [`EntryBuffer::write_table`].
     pub fn add_table(&mut self, buffer: &EntryBuffer, table: Option<NewTable>) {
         self.future_ids.add_all(&buffer.future_ids);
+        (self.member_times.iter_mut()).for_each(|times| times.add_all(&buffer.member_times));
         self.post_dated.times.add_all(&buffer.post_dated_ids);
         self.tree.root.extend(table.map(NewTable::keep_table));
     }

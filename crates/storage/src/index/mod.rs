@@ -8,6 +8,7 @@ mod buffer;
 mod context;
 mod entry;
 mod filter;
+mod flushed;
 mod gap;
 mod histogram;
 mod history;
@@ -34,8 +35,9 @@ mod tree;
 mod upgrade;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use buffer::{EntryBuffer, Memtable};
+use buffer::{EntryBuffer, MemberIdTimes, Memtable};
 use context::Context;
 use delmora_types::{IndexUpdate, Slot, TransferKey};
 use entry::{Entry, HashKey, KeyHash};
@@ -80,7 +82,7 @@ impl State {
     }
 
     fn freeze_full_memtable(&mut self, context: &Context) {
-        if self.frozen.is_none() && self.active.exceeds_limit(1) {
+        if self.frozen.is_none() && self.active.exceeds_limit(1, 0) {
             let empty = self.active.create_successor(context);
             self.frozen = Some(Arc::new(std::mem::replace(&mut self.active, empty)));
         }
@@ -117,6 +119,8 @@ pub struct DiskIndex {
     maintenance: Mutex<MaintenanceState>,
     state: Mutex<State>,
     filter_pages: Mutex<FilterPageCache>,
+    /// See [`IndexOptions::get_recent_entry_count`].
+    recent_entry_count: AtomicU64,
 }
 
 impl DiskIndex {
@@ -146,13 +150,17 @@ impl DiskIndex {
             hash_key: stored.hash_key,
             counters: Default::default(),
         });
-        let manifest =
+        let mut manifest =
             stored.convert_tables(|descriptor| Table::open(&context, descriptor.clone(), None))?;
+        manifest.member_times = Some(MemberIdTimes::new(
+            manifest.find_latest_id_time_ms().unwrap_or(0),
+        ));
         let index = Self {
             read_lock: FairMutex::default(),
             uploads: Mutex::default(),
             loads: Mutex::default(),
             filter_pages: Mutex::default(),
+            recent_entry_count: AtomicU64::new(0),
             maintenance: Mutex::new(MaintenanceState::new(files)),
             state: Mutex::new(State {
                 active: Memtable::new(&context, manifest.tip),
@@ -188,6 +196,14 @@ impl DiskIndex {
     /// Returns whether `slot` is no further ahead than the memtables can be at a crash.
     pub fn can_replay_through(&self, slot: Slot) -> bool {
         slot <= self.get_flushed_slot() + 4 * self.context.options.flush_slot_count
+    }
+
+    /// Sizes the entries in memory for the chain's `max_block_bytes`.
+    pub fn set_max_block_bytes(&self, max_block_bytes: usize) {
+        (self.recent_entry_count).store(
+            IndexOptions::get_recent_entry_count(max_block_bytes),
+            Relaxed,
+        );
     }
 
     /// Adds the key list of the slot after [`Self::get_tip`], without I/O.

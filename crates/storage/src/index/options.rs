@@ -1,5 +1,6 @@
 //! The sizes that shape the index. They can change between starts.
 
+use delmora_types::Parameters;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::entry::{ENTRY_BYTES, HashKey};
@@ -12,6 +13,10 @@ const MAX_TABLE_ENTRY_COUNT: u64 = 48_000_000;
 const MERGE_BUFFER_BYTES: usize = 16 << 20;
 /// While execution waits, a loaded table has this many times the entries of a flushed one.
 pub(super) const LOAD_SIZE_FACTOR: u64 = 10;
+
+/// Execution waits for a flush only once the active memtable also has this fraction of
+/// [`IndexOptions::get_recent_entry_count`], since a flush waits for the archive's next commit.
+pub(super) const MEMTABLE_SLACK_DIVISOR: u64 = 12;
 
 /// The entries of one generation of the lookup cache.
 pub(super) const GENERATION_ENTRY_COUNT: usize = 229_000;
@@ -78,6 +83,18 @@ impl IndexOptions {
         let entry_count = self.table_entry_count + self.get_history_filter_density();
         let merge_bytes = entry_count as usize * 10 / 8 + MERGE_BUFFER_BYTES;
         self.filter_memory_bytes as usize + memtable_bytes + MAX_CACHE_BYTES + merge_bytes
+    }
+
+    /// Returns how many flushed entries stay in memory: about 30 full blocks, and none at the default size.
+    pub(super) fn get_recent_entry_count(max_block_bytes: usize) -> u64 {
+        (max_block_bytes.saturating_sub(Parameters::new(0).max_block_bytes) / 5) as u64
+    }
+
+    /// Returns what blocks of `max_block_bytes` add to [`Self::get_max_memory_bytes`].
+    pub fn get_recent_entry_bytes(max_block_bytes: usize) -> usize {
+        let entry_count = Self::get_recent_entry_count(max_block_bytes);
+        // Both memtables and the sorted copy have the slack.
+        (entry_count + 3 * entry_count / MEMTABLE_SLACK_DIVISOR) as usize * (ENTRY_BYTES + 16)
     }
 
     /// Returns what a live gap adds: the entries of one loaded table, and their sorted copy.

@@ -159,7 +159,7 @@ pub(super) struct Probe<'a> {
     table: &'a Table,
     page_number: u64,
     pub key_index: usize,
-    hash: KeyHash,
+    pub hash: KeyHash,
 }
 
 /// Calls `visit_entry` with each matching entry and its `key_index`. Adjacent probes of one page

@@ -189,6 +189,8 @@ impl Ledger {
         if let Some(record) = executed.permanent_record {
             (self.shared.log).append_record(record, executed.state.get_permanent_log());
         }
+        let parameters = executed.state.get_configuration().get_parameters();
+        (self.shared.index).set_max_block_bytes(parameters.max_block_bytes);
         (self.shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
         let state = Arc::new(executed.state);
         self.shared.proofs.discard_contradicted_proofs(&state);

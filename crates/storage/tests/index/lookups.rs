@@ -64,6 +64,7 @@ fn answers_match_the_model_through_many_windows_and_restarts() {
         let (mut chain, _) = disks.build_index(0);
         for round in 0..8 {
             let index = disks.open_index();
+            index.set_max_block_bytes(2_000_000 + round % 2 * 1_500);
             for _ in 0..10 + round {
                 chain.push_mixed_slots(5);
                 chain.catch_up(&index).unwrap();
@@ -120,6 +121,54 @@ fn time_ordered_ids_need_no_read_even_if_another_member_sends_future_ids() {
         |member| (0..100).map(move |number| build_key(member, number, Some(get_time_ms(21))));
     assert_eq!(count_reads(&index, build_new_keys(0)), 0);
     assert!(count_reads(&index, build_new_keys(1)) >= 100);
+    chain.check_entries(&index).unwrap();
+}
+
+#[test]
+fn the_late_ids_of_a_backlog_need_no_read_and_a_restart_forgets_no_entry() {
+    // Member 1 is ten slots behind.
+    let chain = build_large_chain(30, |slot, number| {
+        let member = number % 2;
+        build_key(
+            member as u32,
+            number,
+            Some(get_time_ms(slot.saturating_sub(10 * member))),
+        )
+    });
+    let options = IndexOptions {
+        filter_memory_bytes: 0,
+        ..MEDIUM
+    };
+    let disks = Disks {
+        options,
+        ..Disks::new(1, false)
+    };
+    let index = disks.open_index();
+    chain.catch_up(&index).unwrap();
+    let build_new_keys = || (0..100).map(|number| build_key(1, number, Some(get_time_ms(21))));
+    assert_eq!(count_reads(&index, build_new_keys()), 0);
+    chain.check_entries(&index).unwrap();
+    drop(index);
+    let index = disks.open_index();
+    chain.catch_up(&index).unwrap();
+    chain.check_entries(&index).unwrap();
+}
+
+#[test]
+fn with_large_blocks_the_repeats_of_recently_flushed_slots_need_no_read() {
+    let chain = build_large_chain(30, |_, number| build_key(0, number, None));
+    let disks = Disks {
+        options: MEDIUM,
+        ..Disks::new(1, false)
+    };
+    let index = disks.open_index();
+    index.set_max_block_bytes(2_125_000);
+    chain.catch_up(&index).unwrap();
+    let list_keys =
+        |slot: u64| (slot * 2_500..(slot + 1) * 2_500).map(|number| build_key(0, number, None));
+    assert!(index.get_flushed_slot() >= Slot(27));
+    assert_eq!(count_reads(&index, list_keys(27)), 0);
+    assert!(count_reads(&index, list_keys(5)) > 0);
     chain.check_entries(&index).unwrap();
 }
 

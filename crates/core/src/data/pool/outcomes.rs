@@ -35,8 +35,17 @@ impl Pool {
     /// Retires a batch of the block that is delivered in `slot`.
     pub fn mark_finalized(&mut self, digest: Hash, slot: Slot) {
         let entry = self.entries.entry(digest).or_default();
+        *self.delivered_bytes.entry(slot).or_default() +=
+            entry.content.get_batch().map_or(0, Batch::get_byte_size);
         entry.retire_batch(slot);
         entry.remove_fetch_charge(&mut self.fetched_bytes);
+    }
+
+    /// D7: returns whether the blocks that wait for execution exceed the credit of large blocks.
+    pub(in crate::data) fn is_execution_late(&self, context: &Context) -> bool {
+        let unexecuted = (self.delivered_bytes).range(context.chain.get_finalized().next()..);
+        let byte_count: usize = unexecuted.map(|(_, byte_count)| byte_count).sum();
+        (self.accounts.find_chain_limit_bytes()).is_some_and(|limit_bytes| byte_count > limit_bytes)
     }
 
     /// Records the execution of a delivered block.
@@ -53,6 +62,7 @@ impl Pool {
             self.record_batch_outcomes(batch, outcomes, is_stale);
         }
         self.accounts.close_block();
+        self.delivered_bytes = self.delivered_bytes.split_off(&next);
     }
 
     fn record_batch_outcomes(
