@@ -309,8 +309,9 @@ impl Network {
         if open.response.is_none() && open.arrival_ms <= self.now_ms {
             let time_ms = self.now_ms + self.one_way_ms[open.endpoint];
             open.response = self.build_response(&open).map(|result| (time_ms, result));
-            (open.silent_peer)
-                .take_if(|peer| open.response.is_some() && !self.unheard.contains(peer));
+            let is_isolated = self.impairments[open.endpoint] == Some(Impairment::Isolated);
+            let is_heard = |peer: &mut _| !is_isolated && !self.unheard.contains(peer);
+            (open.silent_peer).take_if(|peer| open.response.is_some() && is_heard(peer));
             if self.has_flow_states[open.endpoint] && open.response.is_some() {
                 open.flow_state = self.build_flow_state(open.endpoint);
             }

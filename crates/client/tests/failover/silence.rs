@@ -17,13 +17,13 @@ fn start_large_bank(megabytes_per_second: usize) -> Network {
 }
 
 /// Returns the longest latency over the onset times, when the region of such a bank freezes.
-fn measure_large_onset_ms(megabytes_per_second: usize, is_confirmed: bool) -> u64 {
+fn measure_large_onset_ms(megabytes_per_second: usize) -> u64 {
     let measure_onset_ms = |offset_ms| {
         let mut network = start_large_bank(megabytes_per_second);
         network.run_for(offset_ms);
         network.behaviors[..2].fill(Behavior::Frozen);
         network.run_for(DETECTION_MS);
-        network.unheard = if is_confirmed { vec![0, 1] } else { Vec::new() };
+        network.unheard = vec![0, 1];
         network.run_for(4000);
         network.drain_transfers();
         network.get_max_latency_ms()
@@ -33,24 +33,26 @@ fn measure_large_onset_ms(megabytes_per_second: usize, is_confirmed: bool) -> u6
 
 #[test]
 fn requests_after_a_probe_do_not_extend_its_timeout() {
-    let max_ms = measure_large_onset_ms(10, false);
-    assert!(max_ms <= 1600, "{max_ms}");
+    let mut network = start_large_bank(10);
+    // In a halt no standby can prove a later slot, so only the silence moves the bank.
+    (network.behaviors[HOME], network.is_halted) = (Behavior::Frozen, true);
+    network.run_for(1000);
+    assert_eq!(network.failover.get_active_endpoint(), 1);
 }
 
 #[test]
 fn a_large_bank_moves_as_soon_as_a_standby_confirms_the_failure() {
     for megabytes_per_second in [10, 60] {
-        let max_ms = measure_large_onset_ms(megabytes_per_second, true);
+        let max_ms = measure_large_onset_ms(megabytes_per_second);
         assert!(max_ms <= 1100, "{megabytes_per_second} MB/s: {max_ms}");
     }
 }
 
 #[test]
 fn a_large_bank_stays_through_a_pause_that_no_unimpaired_standby_confirms() {
-    for (unheard, impairment) in [(vec![], None), (vec![HOME], Some(Impairment::Isolated))] {
+    for impairment in [None, Some(Impairment::Isolated)] {
         let mut network = start_large_bank(20);
-        network.impairments[1..].fill(impairment);
-        (network.behaviors[HOME], network.unheard) = (Behavior::Frozen, unheard);
+        (network.behaviors[HOME], network.impairments[2]) = (Behavior::Frozen, impairment);
         network.run_for(500);
         network.behaviors[HOME] = Behavior::Honest;
         network.run_for(2000);
