@@ -14,7 +14,8 @@ use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
 use super::timing::{
-    EARLY_SEND_INTERVAL, MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, SEAL_JITTER, Timing,
+    EARLY_SEND_INTERVAL, MAX_RETRY_AFTER, MAX_STALL_TIMEOUT, POLL_TIMEOUT, RETRY_BACKOFF,
+    SEAL_JITTER, Timing,
 };
 
 /// Settings of a [`Failover`].
@@ -47,6 +48,8 @@ pub struct Failover {
     /// The expired polls that are sent again at the next poll, without the transfers that end until then.
     expired_polls: Vec<(EndpointIndex, Vec<TransferId>, Role)>,
     max_faults: usize,
+    /// The validator that was last left with its open transfers, until its next response, which counts as progress.
+    previous_endpoint: Option<EndpointIndex>,
 }
 
 impl Failover {
@@ -69,6 +72,7 @@ impl Failover {
             overload_backoff: RETRY_BACKOFF,
             expired_polls: Vec::new(),
             max_faults: 0,
+            previous_endpoint: None,
         }
     }
 
@@ -192,6 +196,13 @@ impl Failover {
             Err(Failure::Unavailable) if is_redundant => {}
             Err(failure) => self.selector.record_failure(now, endpoint, failure),
             Ok(_) => {
+                if (self
+                    .previous_endpoint
+                    .take_if(|previous| *previous == endpoint))
+                .is_some()
+                {
+                    self.backlog.record_progress(now, endpoint, RequestId(0));
+                }
                 if self.selector.record_response(now, endpoint) {
                     let resend_at = now + self.selector.get_stall_timeout();
                     self.drain_route(|_| resend_at);
@@ -379,6 +390,14 @@ impl Failover {
                 referral.missing_answer_count -= usize::from(!answers.is_empty());
                 (self.backlog).refer_transfers(unresolved, referral, &mut self.outbox);
             }
+            // A validator that returns from an outage answers later, and a canary is one transfer.
+            Role::Redundant
+                if receipt_slot.is_some()
+                    && submission.transfers.len() > 1
+                    && now < submission.due_at + MAX_STALL_TIMEOUT =>
+            {
+                self.selector.record_needless_resend(now)
+            }
             Role::Canary { .. } | Role::Copy | Role::Redundant => {}
         }
         resolved
@@ -452,17 +471,18 @@ impl Failover {
         let (now, previous) = (self.outbox.now, self.get_active_endpoint());
         let (window, has_late_probe) = (&self.backlog.window, self.selector.has_late_probe(now));
         let open_bytes = window.open_bytes;
-        if !self.selector.poll_route(
+        let Some(resend_delay) = self.selector.poll_route(
             self.backlog.get_waiting_since(),
             self.backlog.get_oldest_holders(),
             window,
             &mut self.outbox,
-        ) {
+        ) else {
             let larger = (self.selector).find_larger_window(window.blocked_since, &mut self.outbox);
             return larger.map(|larger| self.leave_slow_route(larger)).is_some();
-        }
+        };
         self.backlog.clear_progress(previous);
-        self.drain_route(|_| now);
+        self.drain_route(|_| now + resend_delay);
+        self.previous_endpoint = (!resend_delay.is_zero()).then_some(previous);
         if self.get_active_endpoint() != previous {
             self.backlog.resubmit_retries(&mut self.outbox);
         }

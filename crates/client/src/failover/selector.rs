@@ -7,6 +7,7 @@
 mod canaries;
 mod flow_states;
 mod lag;
+mod resends;
 mod silence;
 
 use std::collections::BTreeMap;
@@ -23,7 +24,7 @@ use super::ranking::EndpointSet;
 use super::timing::{
     COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, LAG_GRACE_PERIOD,
     MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD, MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL,
-    REGION_PENALTY, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
+    REGION_PENALTY, RESEND_BACKOFF, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
     get_transmission_time,
 };
 use super::warm_up::WarmUp;
@@ -104,6 +105,9 @@ pub(super) struct Selector {
     move_count: usize,
     move_backoff: Backoff,
     return_backoff: Backoff,
+    resend_backoff: Backoff,
+    /// The position (see `lag.rs`) of the timeliest recent proof or receipt, and when it was last lowered.
+    timely_position: (f64, Time),
     /// When a transfer was last seen to be late.
     late_at: Time,
     /// When the first was, after `RECOVERY_PERIOD` without one.
@@ -127,6 +131,8 @@ impl Selector {
             move_count: 0,
             move_backoff: MOVE_BACKOFF,
             return_backoff: RETURN_BACKOFF,
+            resend_backoff: RESEND_BACKOFF,
+            timely_position: (f64::MIN, Time::ZERO),
             late_at: Time::ZERO,
             late_since: None,
             is_backlogged: false,
@@ -262,14 +268,14 @@ impl Selector {
     }
 
     /// Sends the due probes. The active validator has the requests of `window`, the oldest since `waiting_since`.
-    /// Returns whether it replaced the route after a failure.
+    /// If it replaces the route after a failure, it returns how long the open transfers stay.
     pub fn poll_route(
         &mut self,
         waiting_since: Option<Time>,
         holders: EndpointSet,
         window: &Window,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) -> Option<Duration> {
         let (now, open_bytes) = (outbox.now, window.open_bytes);
         let is_late = waiting_since
             .is_some_and(|since| outbox.poll_timer(since + self.timing.get_late_threshold()));
@@ -278,6 +284,7 @@ impl Selector {
         self.endpoints.expire_probes(outbox);
         self.reconnect_parked(outbox);
         self.update_standbys(outbox);
+        self.update_timely_position(now);
         self.is_backlogged = window.is_backlogged(now);
         if is_late || window.blocked_since.is_some() {
             self.late_at = now;
@@ -293,12 +300,11 @@ impl Selector {
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
         self.detect_lag(is_late, outbox);
         self.reconnect_parked(outbox);
-        let Some((kind, replacement)) = self.poll_searches(holders, open_bytes, outbox) else {
-            return false;
-        };
+        let (kind, replacement) = self.poll_searches(holders, open_bytes, outbox)?;
         outbox.counters.failover_count += u64::from(replacement != self.route.endpoint);
+        let resend_delay = self.get_resend_delay(now, kind, open_bytes);
         self.fail_over(now, kind, replacement);
-        true
+        Some(resend_delay)
     }
 
     /// A standby needs a new connection only while a replacement is searched.

@@ -38,6 +38,15 @@ pub(super) const RETURN_BACKOFF: Backoff =
 /// The time between moves after silence, once every endpoint has been tried without a timely result.
 pub(super) const MOVE_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(4), Duration::from_secs(32));
+/// How long a large bank's moves defer their resends, after one that proved needless.
+pub(super) const RESEND_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(8), Duration::from_secs(64));
+/// How long a large bank's open transfers stay with a validator that probably still works.
+pub(super) const DEFERRED_RESEND_DELAY: Duration = Duration::from_secs(2);
+/// How long they stay with a silent one, whose machine may only have paused.
+pub(super) const PAUSE_RESEND_DELAY: Duration = Duration::from_millis(250);
+/// The same during `RESEND_BACKOFF`. A real failure then still delays no transfer by 2 s.
+pub(super) const REPEATED_PAUSE_RESEND_DELAY: Duration = Duration::from_millis(600);
 /// `MOVE_BACKOFF` is reset after this long without a late transfer or a move.
 pub(super) const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
 /// What a fault adds to a validator's score: the time in use after which it no longer counts.
@@ -89,6 +98,10 @@ pub(super) const BACKLOGGED_LAG_SLOT_COUNT: u64 = 4;
 /// How long a validator has to reach a standby's proved slot. Slots that waited for an earlier one
 /// are finalized together, and not at the same moment everywhere.
 pub(super) const LAG_GRACE_PERIOD: Duration = Duration::from_millis(150);
+/// A validator is late if it is this many slots behind the pace of the timeliest recent slot.
+pub(super) const LATE_SLOT_COUNT: f64 = 3.0;
+/// That pace falls by a slot in this time, since slot times can shift for good.
+pub(super) const POSITION_DECAY_TIME: Duration = Duration::from_secs(10);
 /// The slots that the chain must gain without a result before the validator counts as stalled.
 pub(super) const STALL_SLOT_COUNT: u64 = 3;
 

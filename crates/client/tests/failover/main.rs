@@ -5,6 +5,7 @@ mod flow_states;
 mod lag;
 mod network;
 mod overload;
+mod resends;
 mod silence;
 mod slow_links;
 mod warm_up;

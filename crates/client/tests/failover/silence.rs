@@ -9,7 +9,7 @@ use crate::network::{Behavior, Network};
 const DETECTION_MS: u64 = 300;
 
 /// Returns a network whose bank sends `megabytes_per_second`.
-fn start_large_bank(megabytes_per_second: usize) -> Network {
+pub fn start_large_bank(megabytes_per_second: usize) -> Network {
     let mut network = Network::start("aab", 4);
     network.transfer_bytes = 4000 * megabytes_per_second;
     network.run_for(2000);
@@ -44,7 +44,7 @@ fn requests_after_a_probe_do_not_extend_its_timeout() {
 fn a_large_bank_moves_as_soon_as_a_standby_confirms_the_failure() {
     for megabytes_per_second in [10, 60] {
         let max_ms = measure_large_onset_ms(megabytes_per_second);
-        assert!(max_ms <= 1100, "{megabytes_per_second} MB/s: {max_ms}");
+        assert!(max_ms <= 1350, "{megabytes_per_second} MB/s: {max_ms}");
     }
 }
 

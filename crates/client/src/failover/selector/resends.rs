@@ -1,0 +1,46 @@
+//! When the open transfers follow a move. A validator that is only slow still seals them, and repeats slow
+//! every validator down, which would cause further moves. So a large bank resends as late as it can afford.
+
+use std::time::Duration;
+
+use super::{FailureKind, Selector};
+use crate::failover::message::Time;
+use crate::failover::timing::{
+    DEFERRED_RESEND_DELAY, PAUSE_RESEND_DELAY, REPEATED_PAUSE_RESEND_DELAY,
+};
+
+/// With fewer open bytes, a resend adds little load.
+const MIN_DEFERRED_BYTES: usize = 64 << 10;
+/// From this many on, even one resend after a mere pause is worth avoiding.
+const MIN_PAUSE_BYTES: usize = 1 << 20;
+
+impl Selector {
+    /// Returns how long `open_bytes` stay with the active validator after a move for `kind`. Its receipts extend that.
+    pub(super) fn get_resend_delay(
+        &self,
+        now: Time,
+        kind: FailureKind,
+        open_bytes: usize,
+    ) -> Duration {
+        if self.route.is_failed || open_bytes < MIN_DEFERRED_BYTES {
+            return Duration::ZERO;
+        }
+        let is_damped = now < self.resend_backoff.ends_at;
+        let is_working = match kind {
+            FailureKind::Unresponsive if is_damped => return REPEATED_PAUSE_RESEND_DELAY,
+            FailureKind::Unresponsive if open_bytes >= MIN_PAUSE_BYTES => {
+                return PAUSE_RESEND_DELAY;
+            }
+            FailureKind::Unresponsive => false,
+            FailureKind::Impaired => !self.endpoints.states[self.route.endpoint].is_isolated,
+            FailureKind::Lagging => true,
+            FailureKind::Stalled => is_damped || self.is_chain_late(now),
+        };
+        DEFERRED_RESEND_DELAY * is_working.into()
+    }
+
+    /// Records that a validator that was left has finalized a request that was resent.
+    pub fn record_needless_resend(&mut self, now: Time) {
+        self.resend_backoff.start_delay(now);
+    }
+}
