@@ -15,6 +15,8 @@ use h2::server::SendResponse;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// The kinds of false content. Each is consistent in itself, apart from the forged signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumCount)]
 pub enum Lie {
@@ -75,7 +77,7 @@ impl LyingSource {
         }
     }
 
-    /// While it is set, block streams stay open and carry nothing, and range sync gets no block.
+    /// While it is set, block streams stay open and carry nothing, and range sync gets no reply.
     pub fn set_withholding(&self, is_withholding: bool) {
         self.shared.is_withholding.store(is_withholding, Relaxed);
     }
@@ -149,18 +151,20 @@ impl Shared {
         }
     }
 
-    fn falsify_sync_reply(&self, bytes: &[u8]) -> Vec<u8> {
+    async fn falsify_sync_reply(&self, bytes: &[u8]) -> Vec<u8> {
         let Ok(Message::SyncReply(SyncReply { id, mut payload })) = borsh::from_slice(bytes) else {
             panic!("expected a sync reply");
         };
+        while matches!(payload, SyncPayload::CertifiedBlocks(_))
+            && self.is_withholding.load(Relaxed)
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         let mut hashes = None;
         let is_truncating = self.is_truncating.load(Relaxed);
         match &mut payload {
             SyncPayload::KeyLists(lists) if is_truncating => lists.truncate(1),
             SyncPayload::FinalizedBlocks(blocks) if is_truncating => blocks.truncate(1),
-            SyncPayload::CertifiedBlocks(_) if self.is_withholding.load(Relaxed) => {
-                payload = SyncPayload::Unavailable
-            }
             SyncPayload::CertifiedBlocks(blocks) if self.should_tell(Lie::RangeCertificate) => {
                 let certificate = &mut blocks[0].certificate;
                 certificate.signatures = forge_signatures(&certificate.signatures);
@@ -233,7 +237,7 @@ impl Shared {
                     while self.is_withholding.load(Relaxed)
                         || self.has_stalled_streams.load(Relaxed)
                     {
-                        tokio::time::sleep(Duration::from_millis(20)).await;
+                        tokio::time::sleep(POLL_INTERVAL).await;
                     }
                     if let BlockStreamItem::Block(block) = &mut item {
                         self.falsify_block(block);
@@ -244,7 +248,7 @@ impl Shared {
         }
         let bytes = read_body(&mut body).await?;
         let bytes = match path {
-            "/v1/sync" => self.falsify_sync_reply(&bytes).into(),
+            "/v1/sync" => self.falsify_sync_reply(&bytes).await.into(),
             "/v1/attestations" if self.should_tell(Lie::Attestations) => {
                 let signatures = forge_signatures(&borsh::from_slice(&bytes).unwrap());
                 borsh::to_vec(&signatures).unwrap().into()

@@ -386,7 +386,7 @@ fn an_observer_leaves_a_source_that_sends_history_slot_by_slot() {
         observer.read_log().find("skipping to a state")
     });
     observer.wait_for_slot(1);
-    observer.wait_for_text("/metrics", "delmora_archive_missing_slots 0");
+    observer.wait_for_text("/metrics", "delmora_index_missing_slots 0");
     assert!(sources[1].has_served("/v1/sync"));
 }
 
