@@ -6,7 +6,7 @@ use delmora_api::{
     Attester, Backend, BackendError, ChainReader, HealthReporter, ReceiptSource, Submitter,
 };
 use delmora_core::Input;
-use delmora_core::message::SyncRequest;
+use delmora_core::message::{SyncContent, SyncRequest};
 use delmora_mempool::Run;
 use delmora_persistence::find_check_scope;
 use delmora_storage::{IoPriority, LedgerReader, Locator};
@@ -221,7 +221,11 @@ impl ChainReader for LedgerBackend {
         }
         let is_readable = !is_local_only || !needs_cold_store(reader, &request);
         let encode_reply = || encode_sync_reply(reader, &request, is_local_only).bytes;
-        Ok(is_readable.then(|| read_for_client(encode_reply)))
+        Ok(is_readable.then(|| match request.content {
+            SyncContent::FinalizedBlocks => read_for_client(encode_reply),
+            // Execution waits for the rest. The background's share of a busy disk is less than the chain's growth.
+            _ => run_serially(encode_reply),
+        }))
     }
 
     fn needs_history(&self, assertion: &Assertion) -> bool {
