@@ -121,18 +121,16 @@ impl TreeBuilder {
         Ok(())
     }
 
+    /// Returns whether `text` is white space that cannot be part of a value.
+    fn is_indentation(&self, text: &str) -> bool {
+        (self.open_elements.last()).is_none_or(|(element, _)| !element.children.is_empty())
+            && trim_white_space(text).is_empty()
+    }
+
     fn append_text(&mut self, text: &str) -> Result<()> {
-        match self.open_elements.last_mut() {
-            Some((element, _))
-                if element.children.is_empty() || !trim_white_space(text).is_empty() =>
-            {
-                element.text.push_str(text)
-            }
-            None if !trim_white_space(text).is_empty() => {
-                return Err("there is text outside the root element".into());
-            }
-            _ => {}
-        }
+        let (element, _) =
+            (self.open_elements.last_mut()).ok_or("there is text outside the root element")?;
+        element.text.push_str(text);
         Ok(())
     }
 
@@ -163,6 +161,7 @@ fn build_tree(reader: &mut NsReader<&[u8]>, is_ascii: bool) -> Result<Element> {
                 builder.close_element()?;
             }
             Event::End(_) => builder.close_element()?,
+            Event::Text(text) if builder.is_indentation(&text) => {}
             Event::Text(text) => builder.append_text(&text.xml10_content())?,
             Event::CData(text) => builder.append_text(&text.xml10_content())?,
             Event::GeneralRef(reference) => match reference.resolve_char_ref()? {

@@ -108,6 +108,9 @@ impl<'a> ValueWriter<'a> {
         }
         let (mut best_index, mut best_length) = (0, 0);
         for (index, known) in self.known_values.iter().enumerate() {
+            if known.as_bytes().first() != value.as_bytes().first() {
+                continue;
+            }
             let length = (known.bytes().zip(value.bytes()))
                 .take_while(|(left, right)| left == right)
                 .count();
