@@ -125,6 +125,15 @@ def test_a_status_request_changes_nothing(shared_network: Network) -> None:
     assert post_message(url, build_pacs008(unsent)) == ["ACSC"]
 
 
+def test_a_status_request_does_not_confirm_a_rejected_use_of_a_paid_id(shared_network: Network) -> None:
+    url, paid = shared_network.gateways[0].url, Payment(end_to_end_id="FIRST")
+    assert post_message(url, build_pacs008(paid)) == ["ACSC"]
+    assert post_message(url, build_pacs008(replace(paid, end_to_end_id="SECOND"))) == ["RJCT AM05"]
+    names = ["FIRST", "NOTPROVIDED", "SECOND"]
+    transactions = [f"<OrgnlEndToEndId>{name}</OrgnlEndToEndId><OrgnlUETR>{paid.uetr}</OrgnlUETR>" for name in names]
+    assert post_message(url, build_pacs028(*transactions)) == ["ACSC", "ACSC", "PDNG NARR"]
+
+
 def test_dated_ids_begin_with_their_settlement_date(shared_network: Network) -> None:
     today = datetime.datetime.now(datetime.UTC).date()
     yesterday = today - datetime.timedelta(days=1)

@@ -9,8 +9,8 @@ use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::{Gateway, run_work};
 use crate::http_error::HttpError;
-use crate::payments::build_settlement;
 use crate::statement_reader::{Page, StatementEntry};
+use crate::statuses::build_settlement;
 
 /// The limit of `Othr/Id`.
 const MAX_ACCOUNT_LENGTH: usize = 34;

@@ -18,6 +18,8 @@ mod routes;
 mod server;
 mod source;
 mod statement_reader;
+mod status_requests;
+mod statuses;
 
 pub use check::check_message;
 pub use config::GatewayConfig;

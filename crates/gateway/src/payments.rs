@@ -1,4 +1,4 @@
-//! Pays, cancels and looks up the transactions of a message.
+//! Pays and cancels the transactions of a message.
 //!
 //! A status is final only with a proof of what used the transaction's id. So an invalid or late transaction is
 //! first cancelled: another gateway may have signed its id.
@@ -6,25 +6,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_client::{Error, Finality, Lookup, PaymentStatus, Resolution};
-use delmora_iso20022::{Message, Reason, ReasonCode, Settlement, Status};
+use delmora_client::{Error, Finality, PaymentStatus, Resolution};
+use delmora_iso20022::{Message, Reason, ReasonCode, Status};
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{IdKind, Transfer, TransferBody, TransferKey};
 use futures_util::future::BoxFuture;
-use jiff::Timestamp;
 use jiff::civil::Date;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout_at};
 use uuid::Uuid;
 
-use crate::details::{DetailsError, get_amount};
+use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::{Gateway, run_work};
 use crate::http_error::HttpError;
-use crate::instruction::{convert_date, derive_id, list_instructions, resolve_creditor};
+use crate::instruction::{convert_date, list_instructions, resolve_creditor};
 use crate::source::MessageSource;
+use crate::statuses::{
+    report_cancelled, report_expired, report_limit_exceeded, report_other_use, report_pending,
+    report_settled,
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long a cancellation is repeated while no validator answers.
@@ -47,55 +50,6 @@ pub(crate) struct Plan {
     cancellations: Vec<Cancellation>,
     /// The transactions without an id, which no gateway signs.
     rejections: Vec<(usize, Reason)>,
-}
-
-pub(crate) fn build_settlement(body: &TransferBody, slot: u64, timestamp_ms: u64) -> Settlement {
-    Settlement {
-        id: Uuid::from_bytes(body.id),
-        slot,
-        time: Timestamp::from_millisecond(timestamp_ms as i64).unwrap_or(Timestamp::MAX),
-        amount: get_amount(body),
-    }
-}
-
-fn report_settled(body: &TransferBody, finality: &Finality) -> Status {
-    Status::Settled(build_settlement(
-        body,
-        finality.slot.0,
-        finality.receipt.header.timestamp_ms,
-    ))
-}
-
-fn report_pending(cause: impl ToString) -> Status {
-    Status::Pending(Reason::new(ReasonCode::Narrative, cause))
-}
-
-fn report_other_use(body: &TransferBody, finality: &Finality) -> Status {
-    let (amount, slot) = (get_amount(body).format_decimal(), finality.slot);
-    let text = format!(
-        "the id was used with other content in slot {slot}, which paid {} {amount} to member {}",
-        body.currency, body.creditor_member
-    );
-    Status::Rejected(Reason::new(ReasonCode::Duplication, text))
-}
-
-fn report_cancelled() -> Status {
-    let text = "the id was cancelled: after an invalid message, at a timeout or on request";
-    Status::Rejected(Reason::new(ReasonCode::Cancelled, text))
-}
-
-fn report_limit_exceeded() -> Status {
-    Status::Rejected(Reason::new(
-        ReasonCode::InsufficientFunds,
-        "the payment was over the net debit cap",
-    ))
-}
-
-fn report_expired() -> Status {
-    Status::Rejected(Reason::new(
-        ReasonCode::InvalidDate,
-        "the period in which its dated id is valid has ended",
-    ))
 }
 
 /// A message whose transactions are being decided.
@@ -294,7 +248,7 @@ impl OpenMessage {
 }
 
 impl Gateway {
-    fn build_key(&self, id: [u8; 16]) -> TransferKey {
+    pub(crate) fn build_key(&self, id: [u8; 16]) -> TransferKey {
         let debtor_member = self.member;
         TransferKey { debtor_member, id }
     }
@@ -456,59 +410,5 @@ impl Gateway {
                 .iter()
                 .map(|status| status.clone().unwrap_or_else(report_open)),
         )
-    }
-
-    /// Returns the status of the payment that each transaction of a pacs.028 names. It submits nothing.
-    pub(crate) async fn look_up_statuses(
-        &self,
-        message: &Message,
-        deadline: Instant,
-    ) -> Vec<Status> {
-        let dated_ids_from = self.config.dated_ids_from;
-        let mut statuses = Vec::new();
-        let (mut indexes, mut keys) = (Vec::new(), Vec::new());
-        for (index, transaction) in message.transactions.iter().enumerate() {
-            statuses.push(report_pending(
-                match derive_id(transaction, dated_ids_from) {
-                    None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId",
-                    Some(_)
-                        if dated_ids_from.is_some() && transaction.settlement_date.is_none() =>
-                    {
-                        "this gateway uses dated ids, so the request needs OrgnlTxRef/IntrBkSttlmDt"
-                    }
-                    Some(id) => {
-                        indexes.push(index);
-                        keys.push(self.build_key(id));
-                        "no validator answered in time"
-                    }
-                },
-            ));
-        }
-        let visit_lookup = |position: usize, lookup| {
-            let stated_amount = message.transactions[indexes[position]].amount.as_ref();
-            statuses[indexes[position]] = match lookup {
-                Lookup::Finalized { transfer, finality } => match transfer.as_ref().to_body() {
-                    body if stated_amount.is_none_or(|amount| *amount == get_amount(&body)) => {
-                        report_settled(&body, &finality)
-                    }
-                    body => report_other_use(&body, &finality),
-                },
-                Lookup::OtherUse { transfer, finality } => {
-                    report_other_use(&transfer.as_ref().to_body(), &finality)
-                }
-                Lookup::Cancelled { .. } => report_cancelled(),
-                Lookup::LimitExceeded { .. } => report_limit_exceeded(),
-                Lookup::Expired { is_final: true } => report_expired(),
-                Lookup::Indeterminate { reason } => report_pending(reason),
-                Lookup::Pending => report_pending("a validator holds the payment"),
-                Lookup::Unknown | Lookup::Expired { .. } => report_pending(
-                    "no validator knows the id, and it can still be paid; send the payment again, or cancel it",
-                ),
-            };
-            Ok::<_, Error>(())
-        };
-        // A failure leaves the remaining statuses pending.
-        _ = timeout_at(deadline, self.client.visit_lookups(&keys, visit_lookup)).await;
-        statuses
     }
 }

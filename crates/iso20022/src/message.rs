@@ -7,7 +7,7 @@ use jiff::tz::TimeZone;
 
 use crate::amount::{CURRENCY_ATTRIBUTE, Decimal};
 use crate::element::{Element, trim_white_space};
-use crate::transaction::TransactionSource;
+use crate::transaction::{NOT_PROVIDED, TransactionSource};
 use crate::{Document, MessageKind, ParseError, Reason, ReasonCode, Transaction};
 
 /// The decimals of `CtrlSum`, which no amount exceeds.
@@ -260,6 +260,27 @@ impl Message {
             }
         }
         Cow::Owned(Document::from_body(self.document.definition, body))
+    }
+
+    /// Returns an identifier of the pacs.008 `paid` for which transaction `index` of this pacs.028 states another.
+    pub fn find_other_identifier<'a>(
+        &self,
+        index: usize,
+        paid: &'a Self,
+    ) -> Option<(&'static str, &'a str)> {
+        let identifiers = paid.get_element(0).find_element("PmtId")?;
+        let names = [
+            ("OrgnlEndToEndId", "EndToEndId"),
+            ("OrgnlTxId", "TxId"),
+            ("OrgnlInstrId", "InstrId"),
+        ];
+        names.into_iter().find_map(|(stated_name, name)| {
+            let (stated, value) = (
+                self.get_element(index).find_text(stated_name)?.trim(),
+                identifiers.find_text(name)?.trim(),
+            );
+            (stated != value && stated != NOT_PROVIDED).then_some((name, value))
+        })
     }
 
     /// Returns whether transaction `index` has the values of the first one of `other`. A resend may have

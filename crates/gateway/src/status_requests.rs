@@ -1,0 +1,97 @@
+//! Answers pacs.028.
+
+use delmora_client::{Error, Finality, Lookup};
+use delmora_iso20022::{Message, Status};
+use delmora_types::TransferBody;
+use tokio::time::{Instant, timeout_at};
+
+use crate::details::get_amount;
+use crate::gateway::Gateway;
+use crate::instruction::derive_id;
+use crate::statuses::{
+    report_cancelled, report_expired, report_limit_exceeded, report_other_use, report_pending,
+    report_settled,
+};
+
+/// Returns the status of transaction `index` of `request`, whose id has paid `body` with the message `paid`.
+/// The request may be about another payment with that id, which was rejected.
+fn report_paid(
+    request: &Message,
+    index: usize,
+    body: &TransferBody,
+    finality: &Finality,
+    paid: Option<&Message>,
+) -> Status {
+    if (request.transactions[index].amount.as_ref())
+        .is_some_and(|amount| *amount != get_amount(body))
+    {
+        return report_other_use(body, finality);
+    }
+    match paid.and_then(|paid| request.find_other_identifier(index, paid)) {
+        Some((name, value)) => report_pending(format!(
+            "the id paid a transaction with {name} {value:?} in slot {}; send the payment again to compare it",
+            finality.slot
+        )),
+        None => report_settled(body, finality),
+    }
+}
+
+impl Gateway {
+    /// Returns the status of the payment that each transaction of a pacs.028 names. It submits nothing.
+    pub(crate) async fn look_up_statuses(
+        &self,
+        message: &Message,
+        deadline: Instant,
+    ) -> Vec<Status> {
+        let dated_ids_from = self.config.dated_ids_from;
+        let mut statuses = Vec::new();
+        let (mut indexes, mut keys) = (Vec::new(), Vec::new());
+        for (index, transaction) in message.transactions.iter().enumerate() {
+            statuses.push(report_pending(
+                match derive_id(transaction, dated_ids_from) {
+                    None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId",
+                    Some(_)
+                        if dated_ids_from.is_some() && transaction.settlement_date.is_none() =>
+                    {
+                        "this gateway uses dated ids, so the request needs OrgnlTxRef/IntrBkSttlmDt"
+                    }
+                    Some(id) => {
+                        indexes.push(index);
+                        keys.push(self.build_key(id));
+                        "no validator answered in time"
+                    }
+                },
+            ));
+        }
+        let mut payments = Vec::new();
+        let visit_lookup = |position: usize, lookup| {
+            statuses[indexes[position]] = match lookup {
+                Lookup::Finalized { transfer, finality } => {
+                    payments.push((indexes[position], transfer.as_ref().to_body(), finality));
+                    return Ok(());
+                }
+                Lookup::OtherUse { transfer, finality } => {
+                    report_other_use(&transfer.as_ref().to_body(), &finality)
+                }
+                Lookup::Cancelled { .. } => report_cancelled(),
+                Lookup::LimitExceeded { .. } => report_limit_exceeded(),
+                Lookup::Expired { is_final: true } => report_expired(),
+                Lookup::Indeterminate { reason } => report_pending(reason),
+                Lookup::Pending => report_pending("a validator holds the payment"),
+                Lookup::Unknown | Lookup::Expired { .. } => report_pending(
+                    "no validator knows the id, and it can still be paid; send the payment again, or cancel it",
+                ),
+            };
+            Ok::<_, Error>(())
+        };
+        // A failure leaves the remaining statuses pending.
+        _ = timeout_at(deadline, self.client.visit_lookups(&keys, visit_lookup)).await;
+        let bodies = Vec::from_iter(payments.iter().map(|(_, body, _)| body));
+        if let Ok(messages) = self.decrypt_bodies(&bodies).await {
+            for ((index, body, finality), paid) in payments.iter().zip(messages) {
+                statuses[*index] = report_paid(message, *index, body, finality, paid.as_ref().ok());
+            }
+        }
+        statuses
+    }
+}
