@@ -7,7 +7,7 @@ use uuid::Uuid;
 
 use crate::details::DetailsError;
 use crate::directory::Directory;
-use crate::gateway::{Gateway, run_work};
+use crate::gateway::{Gateway, MAX_INLINE_ITEM_COUNT, map_items, run_work};
 use crate::http_error::HttpError;
 use crate::statement_reader::{Page, StatementEntry};
 use crate::statuses::build_settlement;
@@ -74,12 +74,6 @@ struct IncomingPayment<'a> {
     document: Option<String>,
 }
 
-#[derive(Serialize)]
-struct IncomingPage<'a> {
-    last_number: u64,
-    payments: Vec<IncomingPayment<'a>>,
-}
-
 impl<'a> From<&'a Booking> for IncomingPayment<'a> {
     fn from(booking: &'a Booking) -> Self {
         let (body, message) = (&booking.entry.body, booking.message.as_ref());
@@ -129,7 +123,7 @@ impl Gateway {
         let results = self
             .decrypt_bodies(&Vec::from_iter(entries.iter().map(|entry| &entry.body)))
             .await?;
-        let (directory, is_large) = (self.get_directory(), entries.len() > 16);
+        let directory = self.get_directory();
         let build_booking = |(entry, result): (StatementEntry, Result<Message, DetailsError>)| {
             if let Err(error @ DetailsError::MissingKey(_)) = result {
                 let number = entry.number;
@@ -146,24 +140,27 @@ impl Gateway {
                 settlement,
             })
         };
-        run_work(is_large, || {
-            entries
-                .into_iter()
-                .zip(results)
-                .map(build_booking)
-                .collect()
-        })
+        map_items(entries.into_iter().zip(results).collect(), build_booking)
+            .into_iter()
+            .collect()
     }
 
     /// Returns the JSON of a page of the incoming feed.
-    pub(crate) async fn write_incoming_page(&self, page: Page) -> Result<Vec<u8>, HttpError> {
+    pub(crate) async fn write_incoming_page(&self, page: Page) -> Result<String, HttpError> {
         let bookings = self.build_bookings(page.entries).await?;
-        Ok(run_work(bookings.len() > 16, move || {
-            let page = IncomingPage {
-                last_number: page.last_number,
-                payments: bookings.iter().map(IncomingPayment::from).collect(),
-            };
-            serde_json::to_vec(&page).expect("the page has only strings and numbers")
-        }))
+        let payments = map_items(bookings, |booking| {
+            serde_json::to_string(&IncomingPayment::from(&booking))
+                .expect("it has only strings and numbers")
+        });
+        Ok(run_work(
+            payments.len() > MAX_INLINE_ITEM_COUNT,
+            move || {
+                format!(
+                    r#"{{"last_number":{},"payments":[{}]}}"#,
+                    page.last_number,
+                    payments.join(",")
+                )
+            },
+        ))
     }
 }

@@ -9,6 +9,7 @@ use delmora_iso20022::Message;
 use delmora_types::directory::DecryptionKey;
 use delmora_types::{MemberId, MemberKey, SigningKey, TransferBody};
 use parking_lot::RwLock;
+use rayon::prelude::*;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;
 
@@ -23,6 +24,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_OPEN_BYTES: usize = 256_000_000;
 /// Each holds a stream of a validator, and up to 10,000 entries.
 const MAX_READER_COUNT: usize = 64;
+
+/// More transactions than this take over a millisecond.
+pub(crate) const MAX_INLINE_ITEM_COUNT: usize = 16;
 
 /// One member's gateway.
 pub struct Gateway {
@@ -46,6 +50,17 @@ pub(crate) fn run_work<T>(is_large: bool, work: impl FnOnce() -> T) -> T {
     match is_large {
         true => tokio::task::block_in_place(work),
         false => work(),
+    }
+}
+
+/// Maps `items` in order, on all cores if they are many.
+pub(crate) fn map_items<T: Send, R: Send>(
+    items: Vec<T>,
+    map_item: impl Fn(T) -> R + Send + Sync,
+) -> Vec<R> {
+    match items.len() > MAX_INLINE_ITEM_COUNT {
+        true => run_work(true, || items.into_par_iter().map(map_item).collect()),
+        false => items.into_iter().map(map_item).collect(),
     }
 }
 
@@ -150,10 +165,9 @@ impl Gateway {
         bodies: &[&TransferBody],
     ) -> Result<Vec<Result<Message, DetailsError>>, delmora_client::Error> {
         let decrypt_all = |directory: Arc<Directory>| {
-            let results = bodies
-                .iter()
-                .map(|body| self.key_ring.decrypt_details(&directory, body));
-            run_work(bodies.len() > 16, || Vec::from_iter(results))
+            map_items(bodies.to_vec(), |body| {
+                self.key_ring.decrypt_details(&directory, body)
+            })
         };
         let results = decrypt_all(self.get_directory());
         match results

@@ -20,7 +20,7 @@ use uuid::Uuid;
 
 use crate::details::DetailsError;
 use crate::directory::Directory;
-use crate::gateway::{Gateway, run_work};
+use crate::gateway::{Gateway, MAX_INLINE_ITEM_COUNT, run_work};
 use crate::http_error::HttpError;
 use crate::instruction::{convert_date, list_instructions, resolve_creditor};
 use crate::source::MessageSource;
@@ -367,7 +367,7 @@ impl Gateway {
         operation: Operation,
     ) -> Result<Plan, HttpError> {
         let build_plan = |directory: Arc<Directory>| {
-            run_work(message.transactions.len() > 16, || {
+            run_work(message.transactions.len() > MAX_INLINE_ITEM_COUNT, || {
                 self.build_plan(&directory, message, operation)
             })
         };

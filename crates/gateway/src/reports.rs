@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use crate::gateway::{Gateway, run_work};
+use crate::gateway::{Gateway, map_items};
 use crate::http_error::HttpError;
 use crate::statement_reader::{Page, PageRequest, StatementEntry};
 
@@ -40,24 +40,23 @@ impl Gateway {
         output: &mut String,
     ) -> Result<(), HttpError> {
         let bookings = self.build_bookings(entries).await?;
-        run_work(bookings.len() > 16, || {
-            for booking in bookings {
-                let body = &booking.entry.body;
-                let sides = [(false, body.debtor_member), (true, body.creditor_member)];
-                for (is_credit, _) in sides
-                    .into_iter()
-                    .filter(|(_, member)| *member == self.member)
-                {
-                    let entry = Entry {
-                        statement_number: booking.entry.number,
-                        is_credit,
-                        settlement: &booking.settlement,
-                        message: booking.message.as_ref(),
-                    };
-                    entry.write_xml(output);
-                }
+        output.extend(map_items(bookings, |booking| {
+            let (body, mut xml) = (&booking.entry.body, String::new());
+            let sides = [(false, body.debtor_member), (true, body.creditor_member)];
+            for (is_credit, _) in sides
+                .into_iter()
+                .filter(|(_, member)| *member == self.member)
+            {
+                let entry = Entry {
+                    statement_number: booking.entry.number,
+                    is_credit,
+                    settlement: &booking.settlement,
+                    message: booking.message.as_ref(),
+                };
+                entry.write_xml(&mut xml);
             }
-        });
+            xml
+        }));
         Ok(())
     }
 

@@ -11,7 +11,11 @@ use delmora_types::{MemberId, Slot, StatementHead, TransferBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-const MAX_CACHED_BYTES: usize = 64_000_000;
+use crate::gateway::run_work;
+
+const MAX_CACHED_BYTES: usize = 256_000_000;
+/// Old slots come in parts of 64 or more. The end of a larger part must not evict its start, which is read first.
+const MAX_CACHED_PART_BYTES: usize = MAX_CACHED_BYTES * 3 / 4;
 
 /// One transfer of the statement.
 pub(crate) struct StatementEntry {
@@ -74,7 +78,23 @@ struct SlotCache {
     byte_size: usize,
 }
 
+fn estimate_byte_size(slot: &StatementSlot) -> usize {
+    256 + slot.count_bytes() + size_of_val(&slot.transfers[..])
+}
+
 impl SlotCache {
+    /// Inserts the first of `slots`, which are consecutive.
+    fn insert_slots<'a>(&mut self, slots: impl Iterator<Item = &'a StatementSlot>) {
+        let mut byte_size = 0;
+        for slot in slots {
+            byte_size += estimate_byte_size(slot);
+            if byte_size > MAX_CACHED_PART_BYTES {
+                return;
+            }
+            self.insert_slot(slot);
+        }
+    }
+
     fn insert_slot(&mut self, slot: &StatementSlot) {
         if self
             .slots
@@ -83,7 +103,7 @@ impl SlotCache {
         {
             return;
         }
-        let byte_size = 256 + slot.count_bytes() + size_of_val(&slot.transfers[..]);
+        let byte_size = estimate_byte_size(slot);
         self.insertions.push_back((slot.first_number, byte_size));
         self.byte_size += byte_size;
         while self.byte_size > MAX_CACHED_BYTES && self.insertions.len() > 1 {
@@ -197,10 +217,14 @@ impl StatementReader {
         let mut follower = self.client.follow_statement(self.member, start_slot, None);
         let mut part = follower.next_part().await?;
         loop {
-            for slot in part.iter().flat_map(|part| part.iter_slots()) {
-                self.cache.lock().insert_slot(slot);
-                page.append_slot(slot, &request);
-            }
+            let slots = Vec::from_iter(part.iter().flat_map(|part| part.iter_slots()));
+            let is_large = slots.iter().map(|slot| slot.transfers.len()).sum::<usize>() > 1_000;
+            run_work(is_large, || {
+                self.cache.lock().insert_slots(slots.iter().copied());
+                slots
+                    .iter()
+                    .for_each(|slot| page.append_slot(slot, &request));
+            });
             if !page.entries.is_empty() || Instant::now() >= request.deadline {
                 return Ok(page);
             }
@@ -208,6 +232,35 @@ impl StatementReader {
                 Ok(result) => part = result?,
                 Err(_) => return Ok(page),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::{EncodedBody, Signature};
+
+    use super::*;
+
+    #[test]
+    fn a_part_that_exceeds_the_cache_keeps_its_first_slots() {
+        let body = TransferBody {
+            currency: "EUR".into(),
+            remittance: "x".repeat(4_000),
+            ..TransferBody::default()
+        };
+        let body = EncodedBody::from(body.with_signature(Signature([0; 64])).unwrap().as_ref());
+        let slots = Vec::from_iter((0..100).map(|index| StatementSlot {
+            slot: Slot(index + 1),
+            timestamp_ms: 0,
+            first_number: index * 1_000 + 1,
+            transfers: vec![body.clone(); 1_000],
+        }));
+        let mut cache = SlotCache::default();
+        for first_index in [0, 40] {
+            cache.insert_slots(slots[first_index..].iter());
+            assert!(cache.byte_size <= MAX_CACHED_BYTES);
+            assert!(cache.find_slot(slots[first_index].first_number).is_some());
         }
     }
 }
