@@ -57,3 +57,8 @@ The checker reported one violation, P4: that validator was 24 slots behind when 
 The overload's 14 violations were 13 validators that were behind at the end (P4) and ten slots that nobody audited for that reason.
 
 **So** no machine was busy. At 15,000 and 100,000 the machines wait for each other, and beyond that the tail decides: the remedies must change how batches are spread, what a laggard does and when its banks leave.
+
+## The second run
+
+The question: do the remedies hold on 100 machines? They are central leaders and proposals without a wait for verification, acknowledged relays, cheaper laggards, banks that leave a lagging validator,
+and a credit that follows the chain's throughput. None of their effects shows on one machine, where no relay is slower than another.
