@@ -62,3 +62,22 @@ The overload's 14 violations were 13 validators that were behind at the end (P4)
 
 The question: do the remedies hold on 100 machines? They are central leaders and proposals without a wait for verification, acknowledged relays, cheaper laggards, banks that leave a lagging validator,
 and a credit that follows the chain's throughput. None of their effects shows on one machine, where no relay is slower than another.
+
+They did not. Commit e9250a42 ran on other machines, with AVX-512 but twice the steal: 0.3 to 0.7 cores at the median and 1.6 to 2.5 at the 90th percentile. So its figures do not compare with the first table,
+and the run of the earlier commit on the same machines failed: its banks had not connected within the 7 s of set-up. `peak-region-outage` failed too, because one machine deployed 26 s late and a new network starts only with all of its validators.
+
+| | p50 / p99, ms | Executed, median slot: half / 90% / last | Note |
+|---|---|---|---|
+| `healthy` | 399 / 587 | 207 / 223 / 267 | Voters no longer wait for batches, and the seal is 54 ms ahead. The leader waits for the slowest origin instead |
+| `peak-day` | 511 / 1,402 | 268 / 325 / 1,400 | 947 failovers without a fault |
+| `peak-burst` | **Collapsed:** 120,000 a second | 4,811 / 9,792 / 17,796 | 24 violations: validators that were behind at the end (P4), and the slots that they did not audit |
+| `peak-overload` | Collapsed before its surge | 5,963 / 16,073 / 30,782 | 19 of the same kinds |
+
+The collapse was a loop, and two of the remedies fed it:
+
+1. A backup view delayed one block, and slow machines fell behind. Their banks now moved, and resent their open transfers: 1.6 million, which became 25% of the block bytes.
+2. With large blocks the index's memtable held one slot, so each repeat cost every validator a read inside execution: 940,000 against 62,000, and 116 ms a block on quiet machines against 7.
+3. All validators were then late by different amounts, so more banks moved.
+4. Laggards paused their verification once `f + 1` peers were ahead, which can hold for 66 of them. Prepare votes took 1 to 3.6 s, and views timed out.
+
+Each link got its own remedy, so that none has to be perfect.
