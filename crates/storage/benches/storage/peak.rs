@@ -38,6 +38,32 @@ pub struct Arguments {
     /// A validator has 256. The run needs the space of seven segments.
     #[arg(long, default_value_t = 64)]
     slots_per_segment: u64,
+    /// Evict to the bucket `bench` at this HTTP endpoint instead, with the access key and secret `bench`.
+    #[arg(long)]
+    s3_endpoint: Option<String>,
+}
+
+fn build_cold_store_config(arguments: &Arguments, directory: &Path) -> ColdStoreConfig {
+    let (url, options) = match &arguments.s3_endpoint {
+        None => (url::Url::from_file_path(directory).unwrap(), Vec::new()),
+        Some(endpoint) => (
+            "s3://bench".parse().unwrap(),
+            vec![
+                ("endpoint", endpoint.as_str()),
+                ("allow_http", "true"),
+                ("region", "bench"),
+                ("access_key_id", "bench"),
+                ("secret_access_key", "bench"),
+            ],
+        ),
+    };
+    ColdStoreConfig {
+        url,
+        local_budget_bytes: 0,
+        options: (options.into_iter())
+            .map(|(name, value)| (name.into(), value.into()))
+            .collect(),
+    }
 }
 
 /// Returns the bodies of 400-byte transfers with dated ids, grouped by debtor.
@@ -115,11 +141,7 @@ pub fn run_benchmark(arguments: &Arguments) {
     fs::create_dir(&cold_path).unwrap();
     let options = LedgerOptions {
         slots_per_segment: arguments.slots_per_segment,
-        cold_store: Some(ColdStoreConfig {
-            url: url::Url::from_file_path(&cold_path).unwrap(),
-            local_budget_bytes: 0,
-            options: BTreeMap::new(),
-        }),
+        cold_store: Some(build_cold_store_config(arguments, &cold_path)),
         ..LedgerOptions::default()
     };
     let mut ledger = Ledger::open(

@@ -22,7 +22,11 @@ impl Archive {
     /// and each segment that holds repairs of a cold one. A segment with a gap stays until that is
     /// filled, and one whose object is unreadable or of a fork until that is moved away. The slots
     /// from `first_required_slot` on also stay. Returns the error of one such object, if there is any.
-    pub fn evict_segments(&self, first_required_slot: Slot) -> Result<Option<StorageError>> {
+    pub fn evict_segments(
+        &self,
+        first_required_slot: Slot,
+        max_block_bytes: usize,
+    ) -> Result<Option<StorageError>> {
         let Some(store) = &self.reader.cold_store else {
             return Ok(None);
         };
@@ -41,6 +45,14 @@ impl Archive {
         let end_number = (layout.get_segment_number(self.get_last_slot()) + 1)
             .saturating_sub(PINNED_SEGMENT_COUNT)
             .min(layout.get_segment_number(first_required_slot));
+        let waiting =
+            sizes
+                .range(..end_number)
+                .scan(local_bytes, |remaining_bytes, (_, byte_count)| {
+                    (*remaining_bytes > store.get_local_budget_bytes())
+                        .then(|| *remaining_bytes -= byte_count)
+                });
+        let store = &store.scale_to_backlog(waiting.count(), max_block_bytes);
         let (mut blocked_bytes, mut conflict) = (0, None);
         for (&number, segment_bytes) in sizes.range(..end_number) {
             let is_cold = self.get_tier(layout.get_first_slot(number)) == Tier::Cold;

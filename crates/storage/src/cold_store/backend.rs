@@ -40,6 +40,7 @@ pub(super) trait Backend: Send + Sync {
         &self,
         name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        part_count: usize,
     ) -> Result<()>;
     fn remove_object(&self, name: &str) -> Result<()>;
     fn check_access(&self) -> Result<()>;

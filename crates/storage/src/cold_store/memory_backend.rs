@@ -37,6 +37,7 @@ impl Backend for MemoryBackend {
         &self,
         name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        _part_count: usize,
     ) -> Result<()> {
         let content = parts.collect::<Result<Vec<_>>>()?.concat();
         let write_file = || {

@@ -26,11 +26,21 @@ use crate::{File, Result, StorageError};
 
 /// Size of one upload part: the least that S3 accepts. The allocator reuses no buffer of 8 MiB or more.
 const PART_BYTES: usize = 5 << 20;
-/// The parts that are written or read back at once. One request at a time would not carry the peak.
+/// The parts that are written or read back at once, for each segment that waits.
 const CONCURRENT_PART_COUNT: usize = 3;
-/// Those parts, and the one that is being read.
-pub(crate) const MAX_UPLOAD_BYTES: usize = (CONCURRENT_PART_COUNT + 1) * PART_BYTES;
+/// At 300 ms a request, this many parts upload and read back 130 MB a second.
+const MAX_CONCURRENT_PART_COUNT: usize = 15;
 const HUNG_REQUEST_THRESHOLD: Duration = Duration::from_secs(20);
+
+/// Returns the limit on concurrent parts. It is the lowest one for blocks of the default size.
+fn get_max_part_count(max_block_bytes: usize) -> usize {
+    (max_block_bytes / 1_000_000).clamp(CONCURRENT_PART_COUNT, MAX_CONCURRENT_PART_COUNT)
+}
+
+/// Returns the memory of the concurrent parts, and of the one that is being read.
+pub(crate) fn get_max_upload_bytes(max_block_bytes: usize) -> usize {
+    (get_max_part_count(max_block_bytes) + 1) * PART_BYTES
+}
 
 /// The health of a [`ColdStore`]. Counts start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -91,6 +101,8 @@ pub struct ColdStore {
     tracker: Arc<OperationTracker>,
     statistics: Arc<Mutex<Statistics>>,
     local_budget_bytes: u64,
+    is_bucket: bool,
+    part_count: usize,
 }
 
 impl ColdStore {
@@ -102,6 +114,8 @@ impl ColdStore {
             tracker,
             statistics: Arc::default(),
             local_budget_bytes: config.local_budget_bytes,
+            is_bucket: config.url.scheme() != "file",
+            part_count: CONCURRENT_PART_COUNT,
         })
     }
 
@@ -113,6 +127,22 @@ impl ColdStore {
             tracker: Arc::default(),
             statistics: Arc::default(),
             local_budget_bytes,
+            is_bucket: false,
+            part_count: CONCURRENT_PART_COUNT,
+        }
+    }
+
+    /// Returns a handle whose uploads catch up on `segment_count` waiting segments. A bucket's rate grows with
+    /// the concurrent requests, which share the link with live slots, so only a backlog gets more of them.
+    pub(crate) fn scale_to_backlog(&self, segment_count: usize, max_block_bytes: usize) -> Self {
+        let factor = if self.is_bucket {
+            segment_count.max(1)
+        } else {
+            1
+        };
+        Self {
+            part_count: (factor * CONCURRENT_PART_COUNT).min(get_max_part_count(max_block_bytes)),
+            ..self.clone()
         }
     }
 
@@ -227,11 +257,11 @@ impl ColdStore {
                 .then_some(part)
                 .ok_or_else(|| build_error("the file is damaged"))
         });
-        match self.backend.write_object(name, &mut parts) {
+        match self.backend.write_object(name, &mut parts, self.part_count) {
             Err(_) if is_rejected => return Ok(None),
             result => result?,
         }
-        for expected in checksums.chunks(CONCURRENT_PART_COUNT) {
+        for expected in checksums.chunks(self.part_count) {
             let starts = Vec::from_iter(
                 expected
                     .iter()
@@ -270,6 +300,21 @@ fn read_part(file: &File, offset: u64, file_length: u64) -> Result<Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_backlog_of_large_blocks_for_a_bucket_raises_the_concurrent_parts() {
+        let directory = ColdStore::from_memory(&crate::MemoryFileSystem::new(1), 0);
+        let bucket = ColdStore {
+            is_bucket: true,
+            ..directory.clone()
+        };
+        let list_counts = |store: &ColdStore, max_block_bytes| {
+            [0, 1, 2, 9].map(|count| store.scale_to_backlog(count, max_block_bytes).part_count)
+        };
+        assert_eq!(list_counts(&bucket, 32_000_000), [3, 3, 6, 15]);
+        assert_eq!(list_counts(&bucket, 2_000_000), [3; 4]);
+        assert_eq!(list_counts(&directory, 32_000_000), [3; 4]);
+    }
 
     #[test]
     fn a_hung_store_is_failing_before_its_request_times_out() {

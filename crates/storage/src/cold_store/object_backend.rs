@@ -122,11 +122,12 @@ impl ObjectBackend {
         Ok(ranges)
     }
 
-    /// Runs the request that `write_part` returns for each of `parts`, several at once and beside the
+    /// Runs the request that `write_part` returns for each of `parts`, `part_count` at once and beside the
     /// read of the next part.
     fn upload_parts<F: Future<Output = Result<(), String>> + Send + 'static>(
         &self,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        part_count: usize,
         mut write_part: impl FnMut(Bytes) -> F,
     ) -> Result<()> {
         // Dropping it cancels the requests.
@@ -134,7 +135,7 @@ impl ObjectBackend {
         for part in parts {
             let request = write_part(part?);
             requests = self.run_request(async move {
-                limit_requests(&mut requests, CONCURRENT_PART_COUNT - 1).await?;
+                limit_requests(&mut requests, part_count - 1).await?;
                 requests.spawn(request);
                 Ok::<_, String>(requests)
             })?;
@@ -147,13 +148,14 @@ impl ObjectBackend {
         directory: Directory,
         name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        part_count: usize,
     ) -> Result<()> {
         let owned_name = name.to_owned();
         let start_upload = move || DirectoryUpload::start_upload(&directory, &owned_name);
         let upload = Arc::new(self.run_request(run_blocking(start_upload))?);
         let mut write_object = || {
             let mut length = 0;
-            self.upload_parts(parts, |bytes| {
+            self.upload_parts(parts, part_count, |bytes| {
                 let (upload, offset) = (upload.clone(), length);
                 length += bytes.len() as u64;
                 run_blocking(move || upload.write_part(offset, &bytes))
@@ -171,10 +173,11 @@ impl ObjectBackend {
         &self,
         name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        part_count: usize,
     ) -> Result<()> {
         let (client, path) = (self.client.clone(), self.get_object_path(name));
         let mut upload = self.run_request(async move { client.put_multipart(&path).await })?;
-        let result = self.upload_parts(parts, |bytes| {
+        let result = self.upload_parts(parts, part_count, |bytes| {
             (upload.put_part(bytes.into())).map_err(|error| error.to_string())
         });
         let upload = Arc::new(tokio::sync::Mutex::new(upload));
@@ -288,13 +291,14 @@ impl Backend for ObjectBackend {
         &self,
         name: &str,
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
+        part_count: usize,
     ) -> Result<()> {
         // The upload would create a missing directory below the mount point of an unmounted volume,
         // and the next mount would hide the only copy.
         self.check_access()?;
         match self.get_object_directory() {
-            Some(directory) => self.write_directory_object(directory, name, parts),
-            None => self.write_bucket_object(name, parts),
+            Some(directory) => self.write_directory_object(directory, name, parts, part_count),
+            None => self.write_bucket_object(name, parts, part_count),
         }
     }
 

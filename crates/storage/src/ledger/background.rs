@@ -116,7 +116,10 @@ impl Shared {
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {
-                let conflict = archive.evict_segments(self.index.get_flushed_slot())?;
+                let state = self.get_state();
+                let max_block_bytes = state.get_configuration().get_parameters().max_block_bytes;
+                let conflict =
+                    archive.evict_segments(self.index.get_flushed_slot(), max_block_bytes)?;
                 self.statements.evict_files()?;
                 conflict.map_or(Ok(()), Err)?
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::archive::SLOTS_PER_SEGMENT;
-use crate::cold_store::MAX_UPLOAD_BYTES;
+use crate::cold_store::get_max_upload_bytes;
 use crate::{ColdStoreConfig, IndexOptions};
 
 /// Above this count or [`get_max_unsynced_bytes`], an append syncs first.
@@ -41,7 +41,7 @@ pub struct LedgerOptions {
 impl LedgerOptions {
     /// Returns the memory of the blocks that await a commit, their encoding, and an upload.
     pub fn get_max_archive_memory_bytes(max_block_bytes: usize) -> usize {
-        2 * get_max_unsynced_bytes(max_block_bytes) + MAX_UPLOAD_BYTES
+        2 * get_max_unsynced_bytes(max_block_bytes) + get_max_upload_bytes(max_block_bytes)
     }
 }
 
