@@ -6,6 +6,11 @@ use std::sync::Arc;
 
 use delmora_types::{ChainLink, ChainState, Hash, Slot, ValidatorIndex, View};
 
+/// The ledger may have been handed this many blocks that it has not executed, whatever their size.
+const MAX_UNEXECUTED_SLOTS: u64 = 8;
+/// It gets more while they total at most this, or it would idle while the archive commits small blocks.
+const MAX_UNEXECUTED_SMALL_BYTES: usize = 14_000_000;
+
 /// What the finalized chain fixes for one slot of the window.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Schedule {
@@ -30,6 +35,8 @@ pub(crate) struct Chain {
     pub state: Arc<ChainState>,
     /// The highest slot handed to the ledger, which is at or above `tip.slot`.
     pub delivered: Slot,
+    /// The sizes of the delivered blocks above `tip`.
+    unexecuted_sizes: VecDeque<(Slot, usize)>,
 }
 
 impl Chain {
@@ -46,15 +53,34 @@ impl Chain {
             schedules: initial.chain(links.map(Schedule::from)).collect(),
             state,
             delivered: tip.slot,
+            unexecuted_sizes: VecDeque::new(),
         }
     }
 
     /// Continues from `state`, and keeps the deliveries above it.
     pub fn set_state(&mut self, state: Arc<ChainState>) {
+        (self.unexecuted_sizes).retain(|(slot, _)| *slot > state.get_link().slot);
         *self = Self {
             delivered: self.delivered,
+            unexecuted_sizes: std::mem::take(&mut self.unexecuted_sizes),
             ..Self::new(state)
         };
+    }
+
+    pub fn record_delivery(&mut self, slot: Slot, byte_count: usize) {
+        self.delivered = slot;
+        self.unexecuted_sizes.push_back((slot, byte_count));
+    }
+
+    /// Returns whether the ledger may be handed another block. Half of the window stays for downloads.
+    pub fn has_ledger_capacity(&self) -> bool {
+        let sizes = self
+            .unexecuted_sizes
+            .iter()
+            .map(|(_, byte_count)| byte_count);
+        self.delivered < self.tip.slot + MAX_UNEXECUTED_SLOTS
+            || (self.delivered < self.tip.slot + self.schedules.len() as u64 / 2
+                && sizes.sum::<usize>() <= MAX_UNEXECUTED_SMALL_BYTES)
     }
 
     /// Returns the leaders of `slot` in view order (S6), or none outside the window.

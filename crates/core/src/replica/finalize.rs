@@ -11,9 +11,6 @@ use crate::recovery::fetch_certificates;
 use crate::routing::Router;
 use crate::{Action, Event, Message, Record, Stage, StopReason, VerifiedState};
 
-/// Blocks that the ledger may have been handed and not yet executed.
-const MAX_UNEXECUTED_SLOTS: u64 = 8;
-
 impl Replica {
     /// R2: acts on a commit certificate in every state. One above the window is pulled again later.
     pub(super) fn handle_commit_certificate(&mut self, certificate: CommitCertificate) {
@@ -104,7 +101,7 @@ impl Replica {
     /// R1: hands complete slots to the ledger in order, after the fsync of their certificates.
     pub(super) fn deliver_blocks(&mut self) {
         let context = &mut self.context;
-        while context.chain.delivered < context.chain.get_finalized() + MAX_UNEXECUTED_SLOTS {
+        while context.chain.has_ledger_capacity() {
             let slot = context.chain.delivered.next();
             if !context.get_committee(slot).is_supported() {
                 return;

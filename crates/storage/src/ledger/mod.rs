@@ -200,10 +200,7 @@ impl Ledger {
         tail.unsynced_blocks.push_back(finalized.clone());
         drop(tail);
         if finalized.block.get_byte_size() >= LARGE_BLOCK_BYTES {
-            self.request_run(BackgroundTask::ArchiveSync);
-            if self.shared.index.get_frozen_slot().is_some() {
-                self.request_run(BackgroundTask::IndexMaintain);
-            }
+            self.request_archive_sync();
         }
         Ok(finalized)
     }
@@ -241,9 +238,13 @@ impl Ledger {
         self.shared.sync_archive()
     }
 
-    /// Has the background thread, if there is one, run [`Self::sync_archive`] without its pause.
+    /// Has the background threads, if there are any, run [`Self::sync_archive`] and a due flush of the
+    /// index without their pauses.
     pub fn request_archive_sync(&self) {
         self.request_run(BackgroundTask::ArchiveSync);
+        if self.shared.index.get_frozen_slot().is_some() {
+            self.request_run(BackgroundTask::IndexMaintain);
+        }
     }
 
     fn request_run(&self, requested: BackgroundTask) {

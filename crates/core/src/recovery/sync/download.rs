@@ -124,6 +124,12 @@ impl Download {
         self.requests.contains_key(&id)
     }
 
+    /// Returns whether `peer` has an open request whose timeout is doubled.
+    pub fn has_backed_off_request(&self, peer: ValidatorIndex) -> bool {
+        (self.requests.values())
+            .any(|sent| sent.peer == peer && sent.attempt >= 2 && sent.retain_until_ms.is_none())
+    }
+
     pub fn get_piece_count(&self) -> usize {
         self.pieces.len()
     }
@@ -280,16 +286,18 @@ impl Download {
 
     /// Queues the pieces that `peer` was asked for again. Its replies still count.
     pub fn record_link_reset(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        let previous_count = self.timeout_count;
         for (id, sent) in &mut self.requests {
             if sent.peer == peer && sent.retain_until_ms.is_none() {
                 self.timeout_count += 1;
                 sent.retain_until_ms =
                     Some(now_ms + timing::get_request_retention_ms(self.timeout_count));
                 self.sources.release_peer(peer, now_ms);
-                self.sources
-                    .record_failure(peer, Failure::Unreachable, now_ms);
                 Self::requeue_piece(&mut self.pieces, *id);
             }
+        }
+        if self.timeout_count > previous_count {
+            self.sources.record_reset(peer, now_ms);
         }
     }
 

@@ -89,6 +89,15 @@ impl Synchronizer {
         (self.iter_downloads()).for_each(|download| download.record_link_reset(peer, now_ms));
     }
 
+    /// `peer` requests state after a loss of its own messages (R5), which can include replies. So a request
+    /// with a doubled timeout is repeated.
+    pub fn record_state_request(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        (self
+            .iter_downloads()
+            .filter(|download| download.has_backed_off_request(peer)))
+        .for_each(|download| download.record_link_reset(peer, now_ms));
+    }
+
     /// Returns the blocks that `reply` supplies to range sync.
     pub fn handle_reply(
         &mut self,

@@ -9,6 +9,10 @@ use crate::timing;
 
 /// The replies to this many requests fit in a peer's send queue.
 const MAX_REQUESTS_PER_PEER: u64 = 6;
+/// A peer that has not failed gets this many until its first reply.
+const INITIAL_REQUEST_COUNT: u64 = 2;
+/// A reconnection resets a link once for each lane, and requests can be open at all but the first.
+const TOLERATED_RESET_COUNT: u32 = 2;
 const LATENCY_SAMPLE_COUNT: usize = 15;
 /// Liveness must not depend on the failure detector, so one in this many attempts ignores it.
 const ATTEMPTS_PER_PROBE: u32 = 4;
@@ -30,11 +34,23 @@ struct Source {
     /// Follows a higher sample at once, and a lower one gradually.
     latency_ms: Option<u64>,
     failure_count: u32,
+    /// The link resets that met open requests.
+    reset_count: u32,
     /// The time of the last failure, until the next reply.
     failed_ms: Option<u64>,
     updated_ms: u64,
     /// The peer has finalized this slot, whatever its last status says.
     claimed_slot: Slot,
+}
+
+impl Source {
+    fn get_request_limit(&self) -> u64 {
+        let initial_count = match self.failed_ms.is_some() || self.failure_count > 0 {
+            true => 1,
+            false => INITIAL_REQUEST_COUNT,
+        };
+        MAX_REQUESTS_PER_PEER.min(initial_count + self.reply_count)
+    }
 }
 
 pub(super) struct Sources {
@@ -93,6 +109,15 @@ impl Sources {
         (source.reply_count, source.failed_ms) = (0, Some(now_ms));
     }
 
+    /// Repeated resets are failures, or a faulty peer could hold a request for ever.
+    pub fn record_reset(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        let source = self.update_source(peer, now_ms);
+        source.reset_count = source.reset_count.saturating_add(1);
+        if source.reset_count > TOLERATED_RESET_COUNT {
+            self.record_failure(peer, Failure::Unreachable, now_ms);
+        }
+    }
+
     /// Takes over another download's timeout of `peer`, unless this one has its own experience of it.
     pub fn adopt_timeout(&mut self, peer: ValidatorIndex, latency_ms: u64, now_ms: u64) {
         if !self.sources.contains_key(&peer) {
@@ -148,9 +173,13 @@ impl Sources {
             });
             // Validators with equal measurements must not all choose the same peers.
             let weight = 1_024 + (self.seed.wrapping_mul(2 * u64::from(peer.0) + 1) >> 56);
+            // No request waits for a first reply, which may never come.
+            let is_unproven =
+                source.reply_count == 0 && source.request_count >= source.get_request_limit();
             (
                 !is_usable,
                 failed_ms,
+                is_unproven,
                 (latency_ms + 1) * (source.request_count + 1) * weight,
             )
         };
@@ -158,9 +187,7 @@ impl Sources {
         let is_backing_off = (source.failed_ms).is_some_and(|failed_ms| {
             now_ms < failed_ms + timing::get_sync_backoff_ms(source.failure_count)
         });
-        if is_backing_off
-            || source.request_count >= MAX_REQUESTS_PER_PEER.min(source.reply_count + 1)
-        {
+        if is_backing_off || source.request_count >= source.get_request_limit() {
             return None;
         }
         self.update_source(peer, now_ms).request_count += 1;

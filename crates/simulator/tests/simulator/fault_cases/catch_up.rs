@@ -246,7 +246,7 @@ fn a_slow_validator_stays_near_the_tip_without_verifying_or_downloading_blocks()
     let (mut scenario, slow) = (Scenario::new_reference(1, 7), ValidatorIndex(3));
     (scenario.cpu_cost_factor, scenario.slow_validators) = (40, slow.into());
     let load = scenario.bank_load.as_mut().unwrap();
-    (load.transfers_per_second, load.failing_validators) = (2_000.0, slow.into());
+    (load.transfers_per_second, load.failing_validators) = (3_000.0, slow.into());
     let mut simulation = start_network(scenario, 4_000)?;
     for _ in 0..20 {
         simulation.run_for(1_000)?;
@@ -261,5 +261,29 @@ fn a_slow_validator_stays_near_the_tip_without_verifying_or_downloading_blocks()
         simulation.get_own_event_count(slow, Event::BlockSynced),
         Some(0)
     );
+    Ok(())
+}
+
+#[test]
+fn a_sync_request_that_later_ones_overtake_is_repeated_before_its_timeout() -> Verdict {
+    let mut scenario = Scenario::new_reference(1, 10);
+    scenario.bank_load.as_mut().unwrap().transfers_per_second = 100.0;
+    let laggard = ValidatorIndex(0);
+    let neighbours = scenario.get_region_validators(0) - laggard.into();
+    let mut simulation = start_network(scenario, 4_000)?;
+    simulation.run_with_fault(
+        Fault::Partition(laggard.into(), LinkEffect::Disconnect),
+        30_000,
+    )?;
+    simulation.run_until("the download has started", 2_000, |simulation| {
+        simulation.get_own_event_count(laggard, Event::BlockSynced) > Some(4)
+    })?;
+    simulation.start_fault(Fault::Link {
+        from: neighbours,
+        to: laggard.into(),
+        effect: LinkEffect::HoldFromSelected(Selector::new(&[MessageClass::Data])),
+    })?;
+    simulation.wait_for_catch_up(laggard.into(), 2_000)?;
+    assert!(simulation.get_own_event_count(laggard, Event::SyncRequestOvertaken) > Some(0));
     Ok(())
 }
