@@ -11,12 +11,17 @@ The id follows from the message, and a final status needs a proof of what used t
 |---|---|---|
 | A hub resends a transaction with a new `MsgId` and `CreDtTm`, or in another batch. The creditor must get those values, so the body differs | `conflict`, so `RJCT AM05` for a paid payment. The hub would refund its customer | The gateway decrypts the paid body and compares the transaction's values. This also covers a BIC that has moved and a key that has changed. If it cannot decrypt, the status is `PDNG` |
 | The message is invalid here, and another gateway has signed a valid form | `RJCT` | Cancel first; if the id was paid, compare as above |
-| A pacs.028 about a rejected second use of a paid UETR | `ACSC`, which the first version gave | `AM05` if it states another amount. `PDNG` if it states another identifier, since a mistyped one must not reject a paid payment |
+| A pacs.028 about a rejected second use of a paid UETR | `ACSC`, which the first version gave | `PDNG` if a stated value differs from the paid one. A mistyped request must not reject a paid payment, and a resend gives the exact answer |
+| A misspelt `UETR` tag, or with dated ids an invalid date | The first version cancelled the fallback id and said `RJCT`, while the real id could be paid | Status 400, and nothing is cancelled |
+| `limit_exceeded`, after which `--retry-refused` has paid | `AM04` | A lookup follows the retries, and gives `AM05`. Cancelling the next retry would use permanent quota for each refusal |
+
+A model tester found the last three, and that a resend was `AM05` if its header named the creditor by another id, or had another date.
+Still open to a bank's mistakes: gateways with different `dated_ids_from` pay twice, and nothing on the chain shows that; and the commands do not derive dated ids from a UETR.
 
 Smaller decisions:
 
 - A pacs.028 cancels nothing, although SEPA's rejects an unknown payment. It can name a payment by another identifier than its id, and a cancellation of that other id would prove nothing. `POST /cancellations` takes the original message instead.
-- A return's reference has the prefix `pacs.004:`. In a chain A, B, C, the bank B forwards a UETR and later returns it, and both are B's ids. `OrgnlUETR` comes before `RtrId`: a second partial return is refused, but a regenerated `RtrId` cannot pay twice.
+- A return's reference has the prefix `pacs.004:`. In a chain A, B, C, the bank B forwards a UETR and later returns it, and both are B's ids. At first the id was the UETR alone, so that a regenerated `RtrId` could not pay twice. But a return that was rejected once, even by a timeout, could then never be made. It is now both.
 - A JSON payment first named its debtor by the member's first BIC. A change of the directory would then have made a resend `AM05`. It now uses `DLMR:` and the member's number.
 - A past settlement date is accepted. The deadline is that of the date if it leaves two payment timeouts, and otherwise that of the present; the ledger's fingerprint ignores it.
 

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import re
 import subprocess
 import uuid
 from dataclasses import replace
@@ -14,8 +15,10 @@ import pytest
 from iso_messages import (
     SAMPLE_DIRECTORY,
     Payment,
+    build_agent,
     build_pacs008,
     build_pacs028,
+    generate_uetr,
     list_statuses,
     list_values,
     parse_document,
@@ -65,7 +68,13 @@ def test_a_resend_is_settled_only_with_the_same_values(shared_network: Network) 
     url, payment = shared_network.gateways[0].url, Payment()
     assert post_message(url, build_pacs008(Payment(), payment)) == ["ACSC", "ACSC"]
     assert post_message(url, build_pacs008(payment)) == ["ACSC"]
-    for changed in ({"amount": "1.01"}, {"creditor_bic": "BANKZZ02"}, {"end_to_end_id": "E"}, {"date": "2026-01-04"}):
+    assert post_message(url, build_pacs008(replace(payment, date="2026-01-06+01:00"))) == ["ACSC"]
+    for bic, status in [("BANKZZ01ABC", "ACSC"), ("BANKZZ02", "RJCT AM05")]:
+        assert post_message(url, build_pacs008(payment, instd_agt=build_agent(bic))) == [status]
+    recurring = Payment(uetr=None, end_to_end_id="RENT")
+    assert post_message(url, build_pacs008(recurring)) == ["ACSC"]
+    assert post_message(url, build_pacs008(replace(recurring, date="2026-02-05"))) == ["RJCT AM05"]
+    for changed in ({"amount": "1.01"}, {"creditor_bic": "BANKZZ02"}, {"end_to_end_id": "E"}):
         assert post_message(url, build_pacs008(replace(payment, **changed))) == ["RJCT AM05"]
     (received,) = list_received(shared_network, payment.uetr)
     header = parse_document(received["document"]).grp_hdr
@@ -119,7 +128,7 @@ def test_a_status_request_changes_nothing(shared_network: Network) -> None:
     assert post_message(url, build_pacs008(paid, cancelled), "/cancellations") == ["ACSC", "RJCT DS02"]
     transactions = [f"<OrgnlUETR>{payment.uetr}</OrgnlUETR>" for payment in (paid, cancelled, unsent)]
     other_amount = transactions[0] + '<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">2</IntrBkSttlmAmt></OrgnlTxRef>'
-    expected = ["ACSC", "RJCT DS02", "PDNG NARR", "RJCT AM05", "PDNG NARR"]
+    expected = ["ACSC", "RJCT DS02", "PDNG NARR", "PDNG NARR", "PDNG NARR"]
     assert post_message(url, build_pacs028(*transactions, other_amount, "")) == expected
     assert send_request(f"{url}/payments", build_pacs028(transactions[0] + "<Unknown/>"))[0] == 400
     assert post_message(url, build_pacs008(unsent)) == ["ACSC"]
@@ -132,6 +141,34 @@ def test_a_status_request_does_not_confirm_a_rejected_use_of_a_paid_id(shared_ne
     names = ["FIRST", "NOTPROVIDED", "SECOND"]
     transactions = [f"<OrgnlEndToEndId>{name}</OrgnlEndToEndId><OrgnlUETR>{paid.uetr}</OrgnlUETR>" for name in names]
     assert post_message(url, build_pacs028(*transactions)) == ["ACSC", "ACSC", "PDNG NARR"]
+    agent = "<CdtrAgt><FinInstnId><BICFI>BANKZZ0{}</BICFI></FinInstnId></CdtrAgt>"
+    references = [agent.format(1), agent.format(2), "<IntrBkSttlmDt>2026-01-04</IntrBkSttlmDt>"]
+    transactions = [f"<OrgnlUETR>{paid.uetr}</OrgnlUETR><OrgnlTxRef>{text}</OrgnlTxRef>" for text in references]
+    assert post_message(url, build_pacs028(*transactions)) == ["ACSC", "PDNG NARR", "PDNG NARR"]
+
+
+def test_a_rejected_return_is_corrected_under_a_new_return_id(shared_network: Network) -> None:
+    url, uetr = shared_network.gateways[1].url, generate_uetr()
+    message = (SAMPLE_DIRECTORY / "pacs.004.xml").read_text().replace("3f1c9a52-7b04-4e6d-9c21-5d8e0a7b6f43", uetr)
+    assert post_message(url, message.replace("<NbOfTxs>1", "<NbOfTxs>2").encode()) == ["RJCT AM18"]
+    corrected = message.replace("RET-000001", "RET-000002").encode()
+    assert post_message(url, corrected) == post_message(url, corrected) == ["ACSC"]
+    assert len(list_received(shared_network, f"pacs.004:{uetr}:RET-000002", 0)) == 1
+    group = "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf>"
+    transactions = [
+        f"{group}<OrgnlTxId>RET-00000{number}</OrgnlTxId><OrgnlUETR>{uetr}</OrgnlUETR>"
+        f'<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt></OrgnlTxRef>'
+        for number, amount in [(1, 12), (2, 12), (2, 3)]
+    ]
+    assert post_message(url, build_pacs028(*transactions)) == ["RJCT DS02", "ACSC", "PDNG NARR"]
+
+
+@pytest.mark.parametrize("name", ["CdtTrfTxInf", "PmtId", "UETR", "-4"])
+def test_a_message_whose_id_is_damaged_gets_no_status(shared_network: Network, name: str) -> None:
+    url, by_reference = shared_network.gateways[0].url, Payment(uetr=None, end_to_end_id=f"DAMAGED{name}")
+    damaged = build_pacs008(replace(by_reference, uetr=generate_uetr())).replace(name.encode(), f"{name}x".encode())
+    assert send_request(f"{url}/payments", damaged)[0] == 400
+    assert post_message(url, build_pacs008(by_reference)) == ["ACSC"]
 
 
 def test_dated_ids_begin_with_their_settlement_date(shared_network: Network) -> None:
@@ -146,6 +183,9 @@ def test_dated_ids_begin_with_their_settlement_date(shared_network: Network) -> 
     assert [uuid.UUID(item["id"]).version for item in list_received(shared_network, earlier.uetr)] == [4, 7, 7]
     uetr, date = f"<OrgnlUETR>{earlier.uetr}</OrgnlUETR>", f"<IntrBkSttlmDt>{today}</IntrBkSttlmDt>"
     assert post_message(url, build_pacs028(f"{uetr}<OrgnlTxRef>{date}</OrgnlTxRef>", uetr)) == ["ACSC", "PDNG NARR"]
+    for replacement in (rb"\g<1>2027-1-10\2", b""):
+        undated = re.sub(rb"(<\w*:?IntrBkSttlmDt>)[\d-]+(<[^>]+>)", replacement, build_pacs008(Payment()))
+        assert send_request(f"{url}/payments", undated)[0] == 400
     ended_url = shared_network.add_gateway(0, dated_ids_from="2020-01-01").url
     assert post_message(ended_url, build_pacs008(Payment(date="2020-01-02"))) == ["RJCT DT01"]
 
@@ -162,7 +202,7 @@ def test_json_takes_the_same_path(shared_network: Network) -> None:
     assert post_json(amount_minor=None, amount="12.5") == first
     assert post_json(amount_minor="1251")["reason"]["code"] == "AM05"
     assert post_json(id="INV-8", currency="ERU")["reason"]["code"] == "AM11"
-    assert post_json(amount="12.50")["status"] == 400
+    assert post_json(amount="12.50")["status"] == post_json(id="A\x01")["status"] == 400
     (received,) = list_received(shared_network, "INV-7")
     assert all(received[name] == request[name] for name in ("creditor_account", "remittance"))
     parse_document(received["document"])

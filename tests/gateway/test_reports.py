@@ -1,12 +1,13 @@
 """The incoming feed, camt.054 and camt.053."""
 
 import csv
+import datetime
 import json
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 
-from iso_messages import Payment, build_pacs008, parse_document, post_message
+from iso_messages import Payment, build_pacs008, build_pacs028, parse_document, post_message
 from network import Network, fetch_body, read_feed, run_delmora, send_request, start_network
 
 
@@ -78,3 +79,15 @@ def test_a_cycle_statement_has_the_certified_positions(tmp_path: Path) -> None:
                     for item in (statement.bal[1], *statement.ntry)
                 )
                 assert closing == sum(entries) == expected.get(statement.acct.ccy, 0)
+
+
+def test_a_refusal_that_a_command_has_retried_is_not_reported_as_unpaid(tmp_path: Path) -> None:
+    with start_network(tmp_path / "devnet", "--net-debit-cap", "EUR=0") as network:
+        url, payment = network.gateways[0].url, Payment()
+        assert post_message(url, build_pacs008(payment)) == ["RJCT AM04"]
+        run_delmora("settlement", "set-cap", "--member", 0, "EUR=1", *network.options)
+        today = datetime.datetime.now(datetime.UTC).date()
+        transfer = ("--to", 1, "--amount", "1", "--currency", "EUR", "--id", payment.uetr, "--date", today)
+        run_delmora("transfer", "submit", *transfer, "--retry-refused", *network.options)
+        assert post_message(url, build_pacs008(payment)) == ["RJCT AM05"]
+        assert post_message(url, build_pacs028(f"<OrgnlUETR>{payment.uetr}</OrgnlUETR>")) == ["PDNG NARR"]

@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use crate::details::{DetailsError, MAX_PLAINTEXT_BYTES, list_known_values};
 use crate::directory::Directory;
-use crate::instruction::{Instruction, derive_id, list_instructions, resolve_creditor};
+use crate::instruction::{Instruction, check_ids, derive_id, list_instructions, resolve_creditor};
 use crate::json::ReasonJson;
 
 #[derive(Serialize)]
@@ -65,7 +65,10 @@ pub fn check_message(
             rejection: transaction.rejection.clone(),
         })),
     };
-    let mut first_rejection = message.rejection.clone();
+    let id_error = check_ids(&message, dated_ids_from)
+        .err()
+        .filter(|_| is_payment);
+    let mut first_rejection = message.rejection.clone().or(id_error);
     for (index, Instruction { id, mut rejection }) in instructions.into_iter().enumerate() {
         let transaction = &message.transactions[index];
         let creditor = (debtor.filter(|_| is_payment))

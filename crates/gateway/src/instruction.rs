@@ -31,6 +31,28 @@ pub(crate) fn derive_id(
     })
 }
 
+/// Fails unless the id of every transaction of a payment is beyond doubt. A status under a wrong id says nothing
+/// about the payment, which may be paid under the right one.
+pub(crate) fn check_ids(message: &Message, dated_ids_from: Option<Date>) -> Result<(), Reason> {
+    if let Some(reason) = message
+        .rejection
+        .as_ref()
+        .filter(|_| !message.has_certain_references())
+    {
+        return Err(reason.clone());
+    }
+    let undated =
+        (message.transactions.iter()).find(|transaction| transaction.settlement_date.is_none());
+    match undated.filter(|_| dated_ids_from.is_some()) {
+        Some(transaction) => Err(Reason::for_element(
+            ReasonCode::InvalidDate,
+            format!("{}/IntrBkSttlmDt", transaction.path),
+            "this gateway uses dated ids, so each transaction needs a valid settlement date",
+        )),
+        None => Ok(()),
+    }
+}
+
 /// One transaction of a payment, with its id.
 pub(crate) struct Instruction {
     pub id: Option<[u8; 16]>,

@@ -79,6 +79,11 @@ pub(crate) fn parse_payment(bytes: &[u8], debtor_agent: &str) -> Result<Message,
         creditor_account: &request.creditor_account,
         remittance: &request.remittance,
     };
+    if let Some(character) = payment.find_invalid_character() {
+        return Err(HttpError::reject_request(format!(
+            "a field has the character {character:?}, which XML does not allow"
+        )));
+    }
     Message::from_document(payment.build_document()).map_err(HttpError::reject_request)
 }
 

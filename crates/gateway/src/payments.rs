@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_client::{Error, Finality, PaymentStatus, Resolution};
+use delmora_client::{Error, Finality, Lookup, PaymentStatus, Resolution};
 use delmora_iso20022::{Message, Reason, ReasonCode, Status};
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
@@ -22,7 +22,7 @@ use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::{Gateway, MAX_INLINE_ITEM_COUNT, run_work};
 use crate::http_error::HttpError;
-use crate::instruction::{convert_date, list_instructions, resolve_creditor};
+use crate::instruction::{check_ids, convert_date, list_instructions, resolve_creditor};
 use crate::source::MessageSource;
 use crate::statuses::{
     report_cancelled, report_expired, report_limit_exceeded, report_other_use, report_pending,
@@ -87,6 +87,7 @@ impl OpenMessage {
                 .map(|(_, transfer, _)| transfer.as_ref().to_body()),
         );
         let results = self.gateway.decrypt_bodies(&Vec::from_iter(&bodies)).await;
+        let directory = self.gateway.get_directory();
         for (position, ((index, _, finality), body)) in uses.iter().zip(&bodies).enumerate() {
             let report_unknown = |cause: String| {
                 report_pending(format!(
@@ -94,8 +95,17 @@ impl OpenMessage {
                     finality.slot
                 ))
             };
+            // The paid agent may be in the group header, under any of its ids, or have moved to another member.
+            let agent = &message.transactions[*index].creditor_agent;
+            let has_same_creditor = |paid: &Message| {
+                agent.ids == paid.transactions[0].creditor_agent.ids
+                    || directory.resolve_agent(agent, ReasonCode::InvalidCreditorAgent)
+                        == Ok(body.creditor_member)
+            };
             let status = match results.as_ref().map(|results| &results[position]) {
-                Ok(Ok(paid)) if message.has_same_transaction(*index, paid) => {
+                Ok(Ok(paid))
+                    if message.has_same_transaction(*index, paid) && has_same_creditor(paid) =>
+                {
                     report_settled(body, finality)
                 }
                 Ok(Ok(_) | Err(DetailsError::Absent)) => report_other_use(body, finality),
@@ -104,6 +114,28 @@ impl OpenMessage {
             };
             self.set_status(*index, status);
         }
+    }
+
+    /// Rejects the transactions that were over the cap, except those that `--retry-refused` has paid since.
+    async fn find_retries(
+        &self,
+        refused: Vec<(usize, TransferKey)>,
+    ) -> Vec<(usize, Transfer, Finality)> {
+        let keys = Vec::from_iter(refused.iter().map(|(_, key)| *key));
+        // The refusal is proved, also if the lookup fails.
+        let mut lookups = (self.gateway.client.look_up_transfers(&keys).await)
+            .unwrap_or_default()
+            .into_iter();
+        let mut uses = Vec::new();
+        for (index, _) in refused {
+            match lookups.next() {
+                Some(Lookup::Finalized { transfer, finality }) => {
+                    uses.push((index, transfer, *finality))
+                }
+                _ => self.set_status(index, report_limit_exceeded()),
+            }
+        }
+        uses
     }
 
     /// Submits each body until it is decided. Returns those that are open at `deadline`.
@@ -125,7 +157,7 @@ impl OpenMessage {
                     .iter()
                     .map(|(_, body)| client.submit_body(body, secret_key)),
             );
-            let mut open = Vec::new();
+            let (mut open, mut refused) = (Vec::new(), Vec::new());
             for ((index, body), future) in submissions.into_iter().zip(futures) {
                 let cause = match timeout_at(deadline, future).await {
                     Ok(Ok(Resolution::Conflict(Finality {
@@ -147,7 +179,7 @@ impl OpenMessage {
                             ),
                             Resolution::Cancelled(_) => self.set_status(index, report_cancelled()),
                             Resolution::LimitExceeded(_) => {
-                                self.set_status(index, report_limit_exceeded())
+                                refused.push((index, self.gateway.build_key(body.id)))
                             }
                             Resolution::Expired { .. } => self.set_status(index, report_expired()),
                         }
@@ -172,6 +204,9 @@ impl OpenMessage {
                 }
             }
             submissions = open;
+            if !refused.is_empty() {
+                uses.extend(Box::pin(self.find_retries(refused)).await);
+            }
             if !uses.is_empty() {
                 Box::pin(self.compare_uses(std::mem::take(&mut uses))).await;
             }
@@ -366,6 +401,11 @@ impl Gateway {
         message: &Message,
         operation: Operation,
     ) -> Result<Plan, HttpError> {
+        check_ids(message, self.config.dated_ids_from).map_err(|reason| {
+            HttpError::reject_request(format!(
+                "{reason}; the ids are uncertain, so nothing was paid or cancelled"
+            ))
+        })?;
         let build_plan = |directory: Arc<Directory>| {
             run_work(message.transactions.len() > MAX_INLINE_ITEM_COUNT, || {
                 self.build_plan(&directory, message, operation)

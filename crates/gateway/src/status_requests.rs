@@ -5,7 +5,7 @@ use delmora_iso20022::{Message, Status};
 use delmora_types::TransferBody;
 use tokio::time::{Instant, timeout_at};
 
-use crate::details::get_amount;
+use crate::details::{DetailsError, get_amount};
 use crate::gateway::Gateway;
 use crate::instruction::derive_id;
 use crate::statuses::{
@@ -20,20 +20,18 @@ fn report_paid(
     index: usize,
     body: &TransferBody,
     finality: &Finality,
-    paid: Option<&Message>,
+    paid: Result<Message, DetailsError>,
 ) -> Status {
-    if (request.transactions[index].amount.as_ref())
-        .is_some_and(|amount| *amount != get_amount(body))
-    {
-        return report_other_use(body, finality);
-    }
-    match paid.and_then(|paid| request.find_other_identifier(index, paid)) {
-        Some((name, value)) => report_pending(format!(
-            "the id paid a transaction with {name} {value:?} in slot {}; send the payment again to compare it",
-            finality.slot
-        )),
-        None => report_settled(body, finality),
-    }
+    let cause = match paid.map(|paid| request.find_contradiction(index, &paid)) {
+        Ok(None) => return report_settled(body, finality),
+        Ok(Some(name)) => format!("that payment has another {name}"),
+        Err(error) => error.to_string(),
+    };
+    let (amount, slot) = (get_amount(body).format_decimal(), finality.slot);
+    report_pending(format!(
+        "the id paid {} {amount} in slot {slot}, but {cause}; send the payment again to compare it",
+        body.currency
+    ))
 }
 
 impl Gateway {
@@ -89,7 +87,7 @@ impl Gateway {
         let bodies = Vec::from_iter(payments.iter().map(|(_, body, _)| body));
         if let Ok(messages) = self.decrypt_bodies(&bodies).await {
             for ((index, body, finality), paid) in payments.iter().zip(messages) {
-                statuses[*index] = report_paid(message, *index, body, finality, paid.as_ref().ok());
+                statuses[*index] = report_paid(message, *index, body, finality, paid);
             }
         }
         statuses

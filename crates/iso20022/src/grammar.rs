@@ -69,6 +69,14 @@ pub(crate) enum ElementType {
 }
 
 impl ElementType {
+    /// Returns the type of the child element `name`.
+    pub fn find_child(&self, name: &str) -> Option<&'static Self> {
+        let Self::Complex { rules, .. } = self else {
+            return None;
+        };
+        Some(rules.iter().find(|rule| rule.name == name)?.get_type())
+    }
+
     fn parse_line(keyword: &str, words: Vec<&'static str>) -> Option<Self> {
         let parse_number = |index: usize| words.get(index)?.parse().ok();
         let parse_decimal = || {

@@ -4,6 +4,7 @@
 mod amount;
 pub mod cash_report;
 mod compact;
+mod comparison;
 mod document;
 mod element;
 mod error;

@@ -6,8 +6,8 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
 use crate::amount::{CURRENCY_ATTRIBUTE, Decimal};
-use crate::element::{Element, trim_white_space};
-use crate::transaction::{NOT_PROVIDED, TransactionSource};
+use crate::element::Element;
+use crate::transaction::TransactionSource;
 use crate::{Document, MessageKind, ParseError, Reason, ReasonCode, Transaction};
 
 /// The decimals of `CtrlSum`, which no amount exceeds.
@@ -38,22 +38,6 @@ pub struct PartySummary<'a> {
     pub creditor_account: &'a str,
     /// Each `RmtInf/Ustrd`.
     pub remittance_lines: Vec<&'a str>,
-}
-
-/// Compares values, so that the spelling of an amount and surrounding white space do not count.
-fn has_equal_values(left: &Element, right: &Element) -> bool {
-    let has_equal_text = match (
-        left.get_attribute(CURRENCY_ATTRIBUTE),
-        Decimal::parse_text(&left.text),
-    ) {
-        (Some(_), Some(amount)) => Some(amount) == Decimal::parse_text(&right.text),
-        _ => trim_white_space(&left.text) == trim_white_space(&right.text),
-    };
-    has_equal_text
-        && (&left.name, &left.attributes, left.children.len())
-            == (&right.name, &right.attributes, right.children.len())
-        && (left.children.iter().zip(&right.children))
-            .all(|(left, right)| has_equal_values(left, right))
 }
 
 impl Message {
@@ -260,35 +244,5 @@ impl Message {
             }
         }
         Cow::Owned(Document::from_body(self.document.definition, body))
-    }
-
-    /// Returns an identifier of the pacs.008 `paid` for which transaction `index` of this pacs.028 states another.
-    pub fn find_other_identifier<'a>(
-        &self,
-        index: usize,
-        paid: &'a Self,
-    ) -> Option<(&'static str, &'a str)> {
-        let identifiers = paid.get_element(0).find_element("PmtId")?;
-        let names = [
-            ("OrgnlEndToEndId", "EndToEndId"),
-            ("OrgnlTxId", "TxId"),
-            ("OrgnlInstrId", "InstrId"),
-        ];
-        names.into_iter().find_map(|(stated_name, name)| {
-            let (stated, value) = (
-                self.get_element(index).find_text(stated_name)?.trim(),
-                identifiers.find_text(name)?.trim(),
-            );
-            (stated != value && stated != NOT_PROVIDED).then_some((name, value))
-        })
-    }
-
-    /// Returns whether transaction `index` has the values of the first one of `other`. A resend may have
-    /// another group header, apart from the date and the agents that apply to the transaction.
-    pub fn has_same_transaction(&self, index: usize, other: &Self) -> bool {
-        let (own, others) = (&self.transactions[index], &other.transactions[0]);
-        own.settlement_date == others.settlement_date
-            && own.creditor_agent.ids == others.creditor_agent.ids
-            && has_equal_values(self.get_element(index), other.get_element(0))
     }
 }

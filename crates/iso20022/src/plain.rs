@@ -5,7 +5,7 @@ use uuid::Uuid;
 
 use crate::Document;
 use crate::amount::CURRENCY_ATTRIBUTE;
-use crate::element::Element;
+use crate::element::{Element, find_invalid_character};
 use crate::transaction::NOT_PROVIDED;
 
 /// The fields of a pacs.008 with one transaction. Empty text is omitted.
@@ -92,6 +92,28 @@ pub(crate) fn format_date(time: Timestamp) -> String {
 }
 
 impl PlainPayment<'_> {
+    /// Returns a character of a field that XML lacks, which [`Self::build_document`] would replace.
+    pub fn find_invalid_character(&self) -> Option<char> {
+        let parties = [
+            self.debtor_agent,
+            self.creditor_agent,
+            self.debtor_name,
+            self.creditor_name,
+        ];
+        let others = [
+            self.reference,
+            self.amount,
+            self.currency,
+            self.debtor_account,
+            self.creditor_account,
+            self.remittance,
+        ];
+        parties
+            .into_iter()
+            .chain(others)
+            .find_map(find_invalid_character)
+    }
+
     /// Returns a pacs.008.001.08, which is invalid if a field is.
     pub fn build_document(&self) -> Document {
         let uetr = format_uetr(self.reference).map(|uetr| Element::from_text("UETR", uetr));

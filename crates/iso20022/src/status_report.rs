@@ -9,7 +9,7 @@ use crate::document::{DOCUMENT_END, write_document_start};
 use crate::element::Element;
 use crate::plain::{format_date, format_uetr, split_text};
 use crate::transaction::NOT_PROVIDED;
-use crate::{Amount, Message, MessageKind, Reason};
+use crate::{Amount, Message, Reason};
 
 /// What a verified receipt proves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,18 +80,7 @@ fn build_transaction(message: &Message, index: usize) -> Element {
         end_to_end_path,
         transaction_path,
         uetr_path,
-    ] = match message.get_kind() {
-        MessageKind::CreditTransfer => [
-            "PmtId/InstrId",
-            "PmtId/EndToEndId",
-            "PmtId/TxId",
-            "PmtId/UETR",
-        ],
-        MessageKind::Return if element.find_element("RtrId").is_some() => {
-            ["OrgnlInstrId", "OrgnlEndToEndId", "RtrId", "OrgnlUETR"]
-        }
-        _ => ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"],
-    };
+    ] = message.get_kind().get_identifier_paths(element);
     let group = match message.get_kind().is_payment() {
         true => Some((
             body.find_text("GrpHdr/MsgId"),

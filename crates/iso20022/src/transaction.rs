@@ -45,6 +45,25 @@ pub struct Transaction {
     pub(crate) child_index: usize,
 }
 
+impl MessageKind {
+    /// Returns the paths of the values that a status message has in `OrgnlInstrId`, `OrgnlEndToEndId`,
+    /// `OrgnlTxId` and `OrgnlUETR` for the transaction `element`.
+    pub(crate) fn get_identifier_paths(self, element: &Element) -> [&'static str; 4] {
+        match self {
+            Self::CreditTransfer => [
+                "PmtId/InstrId",
+                "PmtId/EndToEndId",
+                "PmtId/TxId",
+                "PmtId/UETR",
+            ],
+            Self::Return if element.find_element("RtrId").is_some() => {
+                ["OrgnlInstrId", "OrgnlEndToEndId", "RtrId", "OrgnlUETR"]
+            }
+            _ => ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"],
+        }
+    }
+}
+
 /// A transaction's element with the parts of its message that supply defaults.
 pub(crate) struct TransactionSource<'a> {
     pub kind: MessageKind,
@@ -56,7 +75,7 @@ pub(crate) struct TransactionSource<'a> {
     pub original_group: Option<&'a Element>,
 }
 
-fn list_agent_ids(agent: &Element) -> Vec<String> {
+pub(crate) fn list_agent_ids(agent: &Element) -> Vec<String> {
     let find_text = |path| Some(agent.find_element("FinInstnId")?.find_text(path)?.trim());
     let system =
         find_text("ClrSysMmbId/ClrSysId/Cd").or_else(|| find_text("ClrSysMmbId/ClrSysId/Prtry"));
@@ -100,9 +119,15 @@ impl TransactionSource<'_> {
         })?;
         let identifier =
             uuid::Uuid::try_parse(identifier).map_or_else(|_| identifier.to_owned(), String::from);
-        Some(match self.is_about_return() {
-            true => format!("{RETURN_PREFIX}{identifier}"),
-            false => identifier,
+        if !self.is_about_return() {
+            return Some(identifier);
+        }
+        // One UETR can have several returns: partial ones, or a corrected one after a rejection.
+        let return_id = (self.find_identifier(&["OrgnlUETR"]))
+            .and(self.find_identifier(&["RtrId", "OrgnlTxId"]));
+        Some(match return_id {
+            Some(return_id) => format!("{RETURN_PREFIX}{identifier}:{return_id}"),
+            None => format!("{RETURN_PREFIX}{identifier}"),
         })
     }
 
@@ -194,7 +219,7 @@ impl TransactionSource<'_> {
             transaction.rejection = amount
                 .and_then(|amount| self.check_payment(&transaction, &amount))
                 .err();
-        } else if !self.is_about_return() {
+        } else {
             let element = self.element.find_element("OrgnlTxRef/IntrBkSttlmAmt");
             transaction.amount = element.and_then(|element| Amount::from_element(element).ok());
         }

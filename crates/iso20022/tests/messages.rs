@@ -199,7 +199,10 @@ fn a_return_has_another_reference_than_its_payment() {
     let [payment, returned] = [SIMPLE, RETURN].map(|xml| parse_valid(xml).transactions.remove(0));
     assert_eq!(
         returned.reference,
-        Some(format!("pacs.004:{}", payment.reference.unwrap()))
+        Some(format!(
+            "pacs.004:{}:RET-000001",
+            payment.reference.unwrap()
+        ))
     );
     assert_eq!(returned.debtor_agent.ids, payment.creditor_agent.ids);
 }
