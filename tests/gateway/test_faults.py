@@ -18,8 +18,10 @@ FAULT_DURATION_S = 20
 
 def test_a_timeout_in_a_halt_is_pending_until_the_chain_decides(network: Network) -> None:
     url, payments = network.add_gateway(0, payment_timeout_ms="1000").url, [Payment() for _ in range(20)]
+    assert post_message(url, build_pacs008(Payment())) == ["ACSC"]
     for validator in network.validators:
         validator.send_signal(signal.SIGSTOP)
+    assert send_request(f"{url}/payments?timeout_ms=0", build_pacs008(Payment(date="2026-01-04")))[0] == 503
     assert post_message(url, build_pacs008(*payments), "/payments?timeout_ms=3000") == ["PDNG NARR"] * 20
     invalid = build_pacs008(Payment(), nb_of_txs="2")
     assert post_message(url, invalid, "/payments?timeout_ms=1000") == ["PDNG NARR"]
@@ -33,7 +35,8 @@ def test_a_timeout_in_a_halt_is_pending_until_the_chain_decides(network: Network
 
 def test_a_payment_that_is_refused_until_its_timeout_is_cancelled(tmp_path: Path) -> None:
     with start_network(tmp_path / "devnet", "--permanent-id-quota", "8") as network:
-        assert post_message(network.gateways[0].url, build_pacs008(*(Payment() for _ in range(7)))) == ["ACSC"] * 7
+        # The settlement date's marker is the seventh id.
+        assert post_message(network.gateways[0].url, build_pacs008(*(Payment() for _ in range(6)))) == ["ACSC"] * 6
         url, message = network.add_gateway(0, payment_timeout_ms="3000").url, build_pacs008(Payment())
         assert post_message(url, message, "/payments?timeout_ms=60000") == ["RJCT AB03"]
         assert post_message(network.gateways[0].url, message) == ["RJCT DS02"]

@@ -24,7 +24,7 @@ from iso_messages import (
     parse_document,
     post_message,
 )
-from network import BINARY, ROOT, Network, fetch_body, read_feed, run_delmora, send_request
+from network import BINARY, ROOT, Network, fetch_body, read_feed, run_delmora, send_request, start_network
 
 JSON_TYPE = {"Content-Type": "application/json"}
 
@@ -188,6 +188,26 @@ def test_dated_ids_begin_with_their_settlement_date(shared_network: Network) -> 
         assert send_request(f"{url}/payments", undated)[0] == 400
     ended_url = shared_network.add_gateway(0, dated_ids_from="2020-01-01").url
     assert post_message(ended_url, build_pacs008(Payment(date="2020-01-02"))) == ["RJCT DT01"]
+
+
+def test_gateways_that_disagree_on_dated_ids_pay_once(network: Network) -> None:
+    today = datetime.datetime.now(datetime.UTC).date()
+    dates = [str(today - datetime.timedelta(days=1)), str(today)]
+    urls = [network.gateways[0].url, network.add_gateway(0, dated_ids_from=dates[0]).url]
+    for date, (first_url, second_url) in zip(dates, [urls, urls[::-1]], strict=True):
+        message = build_pacs008(Payment(date=date))
+        assert post_message(first_url, message) == ["ACSC"]
+        for path in ("/payments", "/cancellations"):
+            status, content = send_request(second_url + path, message)
+            assert (status, b"dated_ids_from" in content) == (503, True)
+    assert len(network.read_statement(0)) == 2
+
+
+def test_dated_ids_need_no_quota(tmp_path: Path) -> None:
+    with start_network(tmp_path / "devnet", "--permanent-id-quota", "0") as network:
+        today = str(datetime.datetime.now(datetime.UTC).date())
+        url = network.add_gateway(0, dated_ids_from=today).url
+        assert post_message(url, build_pacs008(Payment(date=today))) == ["ACSC"]
 
 
 def test_json_takes_the_same_path(shared_network: Network) -> None:

@@ -1,5 +1,6 @@
 //! What the requests of one gateway share.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +9,10 @@ use delmora_client::{Client, check_signing_key};
 use delmora_iso20022::Message;
 use delmora_types::directory::DecryptionKey;
 use delmora_types::{MemberId, MemberKey, SigningKey, TransferBody};
+use jiff::civil::Date;
 use parking_lot::RwLock;
 use rayon::prelude::*;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, OnceCell, Semaphore};
 use tokio::time::Instant;
 
 use crate::config::GatewayConfig;
@@ -37,6 +39,8 @@ pub struct Gateway {
     /// Why `secret_key` failed its last test, if it is in a device.
     signing_error: RwLock<Option<String>>,
     pub(crate) key_ring: KeyRing,
+    /// For each settlement date, whether the ledger's kind of ids is this gateway's.
+    pub(crate) id_kinds: RwLock<HashMap<Date, Arc<OnceCell<bool>>>>,
     pub(crate) statement: StatementReader,
     pub(crate) open_bytes: Arc<Semaphore>,
     pub(crate) readers: Arc<Semaphore>,
@@ -84,6 +88,7 @@ impl Gateway {
             secret_key: member_key.secret_key,
             signing_error: RwLock::default(),
             key_ring: KeyRing::new(member_key.id, keys, config.lost_encryption_keys.clone()),
+            id_kinds: RwLock::default(),
             statement: StatementReader::new(client.clone(), member_key.id),
             open_bytes: Arc::new(Semaphore::new(MAX_OPEN_BYTES)),
             readers: Arc::new(Semaphore::new(MAX_READER_COUNT)),

@@ -17,14 +17,25 @@ pub(crate) fn convert_date(date: Date) -> u64 {
     days.as_millis().max(0) as u64
 }
 
+/// Returns the latest date that has begun anywhere: that of the easternmost time zone.
+pub(crate) fn get_last_date() -> Date {
+    Offset::constant(14)
+        .to_datetime(jiff::Timestamp::now())
+        .date()
+}
+
+pub(crate) fn has_dated_ids(date: Date, dated_ids_from: Option<Date>) -> bool {
+    dated_ids_from.is_some_and(|first_date| date >= first_date)
+}
+
 /// Returns the ledger's id of `transaction`, or `None` if it has no reference.
 pub(crate) fn derive_id(
     transaction: &Transaction,
     dated_ids_from: Option<Date>,
 ) -> Option<[u8; 16]> {
     let reference = transaction.reference.as_ref()?;
-    Some(match transaction.settlement_date.zip(dated_ids_from) {
-        Some((date, first_date)) if date >= first_date => {
+    Some(match transaction.settlement_date {
+        Some(date) if has_dated_ids(date, dated_ids_from) => {
             make_dated_id(convert_date(date), reference)
         }
         _ => derive_reference_id(reference),
@@ -65,10 +76,7 @@ pub(crate) fn list_instructions(
     message: &Message,
     dated_ids_from: Option<Date>,
 ) -> Vec<Instruction> {
-    // A date has begun somewhere once it has in the easternmost time zone.
-    let last_date = Offset::constant(14)
-        .to_datetime(jiff::Timestamp::now())
-        .date();
+    let last_date = get_last_date();
     let build_instruction = |transaction: &Transaction| {
         let reject_date = || {
             let date = transaction

@@ -10,6 +10,7 @@ mod directory;
 mod feed;
 mod gateway;
 mod http_error;
+mod id_kinds;
 mod instruction;
 mod json;
 mod payments;

@@ -30,6 +30,8 @@ use crate::statuses::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The first payment of a settlement date waits at least this long for its marker, whatever its `timeout_ms`.
+const MIN_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a cancellation is repeated while no validator answers.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -400,12 +402,20 @@ impl Gateway {
         &self,
         message: &Message,
         operation: Operation,
+        deadline: Instant,
     ) -> Result<Plan, HttpError> {
         check_ids(message, self.config.dated_ids_from).map_err(|reason| {
             HttpError::reject_request(format!(
                 "{reason}; the ids are uncertain, so nothing was paid or cancelled"
             ))
         })?;
+        let dates = self.list_unagreed_dates(message);
+        if !dates.is_empty() {
+            let deadline = deadline.max(Instant::now() + MIN_AGREEMENT_TIMEOUT);
+            let cause = "no validator proved the kind of ids of the settlement date in time; this request was not processed";
+            (timeout_at(deadline, Box::pin(self.agree_on_id_kinds(dates))).await)
+                .map_err(|_| HttpError::defer_request(cause))??;
+        }
         let build_plan = |directory: Arc<Directory>| {
             run_work(message.transactions.len() > MAX_INLINE_ITEM_COUNT, || {
                 self.build_plan(&directory, message, operation)

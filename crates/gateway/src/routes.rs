@@ -151,7 +151,7 @@ async fn handle_message(
         .and_then(|transaction| derive_id(transaction, gateway.config.dated_ids_from));
     let mut statuses = match (message.get_kind(), operation, &message.rejection) {
         (kind, ..) if kind.is_payment() => {
-            let plan = gateway.plan_message(&message, operation).await?;
+            let plan = gateway.plan_message(&message, operation, deadline).await?;
             run_work(is_large, || drop(message));
             gateway.decide_transactions(plan, source, deadline).await
         }
