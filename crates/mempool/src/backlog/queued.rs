@@ -26,7 +26,7 @@ pub(super) struct Queued {
     pub retained_through: Slot,
     /// It was deferred for another origin's copy, which happens only once (D10).
     pub was_deferred: bool,
-    /// How many of its batches left the pool without deciding it (D10).
+    /// How many of its batches left the pool without deciding it (D10). It is also 1 if the pool has a copy.
     pub requeue_count: u8,
 }
 

@@ -26,6 +26,8 @@ pub struct SealRequest<'a> {
     pub min_deadline_ms: u64,
     /// The bank of a transfer that was submitted before this monotonic time may have sent it elsewhere.
     pub late_ms: u64,
+    /// Whether transfers that another batch holds get batches of their own, which proposers can omit.
+    pub separates_copies: bool,
     pub is_reachable: &'a dyn Fn(ValidatorIndex) -> bool,
 }
 
@@ -128,6 +130,9 @@ fn remove_waiting(
             .filter(|origin| *origin != own_origin);
         if !queued.was_deferred && others.any(|origin| origin.is_none_or(request.is_reachable)) {
             held = copied;
+        }
+        if request.separates_copies && !(copied - waiting - held).is_empty() {
+            queued.requeue_count = queued.requeue_count.max(1);
         }
     }
     waiting = waiting

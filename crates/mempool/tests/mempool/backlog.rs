@@ -16,6 +16,7 @@ struct Fixture {
     /// Transfers count as late.
     is_late: bool,
     is_other_reachable: bool,
+    separates_copies: bool,
 }
 
 impl Fixture {
@@ -28,6 +29,7 @@ impl Fixture {
             clock_ms: GENESIS_TIME_MS,
             is_late: false,
             is_other_reachable: true,
+            separates_copies: false,
         }
     }
 
@@ -50,6 +52,7 @@ impl Fixture {
             clock_ms: self.clock_ms,
             min_deadline_ms: self.clock_ms,
             late_ms: self.is_late.into(),
+            separates_copies: self.separates_copies,
             is_reachable: &|_| self.is_other_reachable,
         };
         let mut batches = Vec::new();
@@ -174,6 +177,23 @@ fn a_transfer_is_deferred_once_for_a_batch_and_only_if_its_origin_is_reachable()
         fixture.clock_ms += 15_000;
         fixture.close_block(None);
         assert_eq!(fixture.seal_transfers(), transfers[..deferred_count]);
+    }
+}
+
+#[test]
+fn known_copies_get_batches_apart_from_new_transfers() {
+    for (separates_copies, expected_counts) in [(false, vec![5]), (true, vec![2, 3])] {
+        let mut fixture = Fixture::new();
+        fixture.is_other_reachable = false;
+        fixture.separates_copies = separates_copies;
+        let copied = sign_bundle((0..2).map(|id| build_body(0, id)));
+        let batch = Batch::from_transfers(&copied).unwrap();
+        fixture.copies.insert_batch(&batch, Some(OTHER));
+        fixture.push_transfers(&copied);
+        fixture.push_transfers(&sign_bundle((2..5).map(|id| build_body(0, id))));
+        let batches = fixture.seal_batches(usize::MAX, usize::MAX);
+        let transfer_counts = Vec::from_iter(batches.iter().map(Batch::get_transfer_count));
+        assert_eq!(transfer_counts, expected_counts);
     }
 }
 

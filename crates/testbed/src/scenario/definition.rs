@@ -28,6 +28,7 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "capacity",
     "peak-day",
     "peak-burst",
+    "peak-uneven",
     "peak-overload",
     "peak-region-outage",
     "peak-deadlines",
