@@ -96,6 +96,12 @@ An origin cannot tell that from slow disks, so the bound on a block's work belon
 
 So the window halves the resubmissions, and does not shorten small banks' waits. **Their target of 1.5 s is missed:** blocks still take 0.8 to 1 s instead of 0.17, since every step of a slot waits for the saturated core.
 
+## The admission window
+
+The window above bounds pending bytes, but not the requests that wait for admission. In a surge that queue was over 2 s long, and its oldest request was always the next, so nearly every request was
+decoded and then refused as late ([KB413](bugs/kb413-collapse-beyond-the-ceiling.md)). A connection's stated window is now also capped at its open bytes plus 750 ms of its admissions, or half a block and at least 8 MB.
+Binary requests up to 300 kB are decoded without a change of thread, and lateness counts from the end of decoding. These were measured together: the refusals ended, and the goodput did not change.
+
 ## Admitted work first
 
 With 1,500 banks at 60,000 a second on an origin with one core, the I/O thread is the limit. Tokio gives wake-ups from other threads one turn in 31 while sockets are ready, and those are exactly the finished admissions and the receipts.

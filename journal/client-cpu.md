@@ -19,6 +19,20 @@ Together: 6.95 and 6.89 us a transfer before, 5.16 and 4.89 after, alternately. 
 A lone transfer of a small bank costs 210 to 225 us (1,500 banks in one process, 2,000 a second): a request and a probe, 41% of it in the kernel. The probe is what finds a frozen validator, so it stays.
 A request costs a validator as much as 40 bundled transfers, so the early requests of a large bank are now 25 ms apart instead of 4.
 
+## A backlog of millions
+
+In `peak-overload` the generator reached 26 GB and 7.5 cores ([KB413](bugs/kb413-collapse-beyond-the-ceiling.md)). These changes were not measured apart:
+
+| Change | Why |
+|---|---|
+| The send queue is ordered, and a poll scans only the oldest transfers | Both scanned the whole backlog |
+| Submissions enter through one locked vector, with their bodies in an arena | A channel node and several allocations for each transfer |
+| A bundle is encoded without its transfers' Merkle paths | They were built and then dropped |
+| Each client has its own copy of a slot's proof, and the shared state is an `ArcSwap` | Reference counts and locks moved between cores |
+| The generator keeps its transfers in slabs, and draws their bodies from `SmallRng` | Hash tables and ChaCha8 |
+
+On four cores the generator had taken 8.4 to 8.8 us a transfer, mostly in cache misses. It now delivers 763,000 a second on about five.
+
 ## `transfer submit`
 
 It needed 2.1 GiB for 2 million rows: the text, a second copy for CRLF, every row, every result, and hash tables of 4 million buckets for the ids and the receipts.

@@ -33,6 +33,15 @@ It misses the first repeats of one origin, such as those that it seals again aft
 that was half of the consensus thread. A body with one copy now takes its outcome from its batch, which saves one of three passes, but the share stayed at a half:
 one fetched batch or synced block indexed a large member in all 14 blocks, for over 100 ms, just when its validator was late. Beyond 128 batches these now index nothing, and a second origin skips the older decided ones. That gain is not measured.
 
+## Large blocks
+
+For [KB413](bugs/kb413-collapse-beyond-the-ceiling.md), which has the runs:
+
+- **Ranges of ids.** A failover resends only a bank's open transfers. A batch is now indexed only if the range of its member's ids overlaps another origin's. Random ids always overlap, and cost what they did.
+- **Credit.** With blocks over 2 MB, it is three slots of the chain's throughput, and at least a block and 12 MB.
+- **Spare bytes.** Repetitive batches got only a block's spare bytes, which limits nothing when blocks are a third full. They now add at most 4,096 repeats, those with the fewest first.
+  A proposer can only omit whole batches, so an origin seals known copies apart from new transfers. Blocks up to 2 MB keep the old rules, because the simulator's targets were tuned with them.
+
 ## The credit under CPU saturation (KB15)
 
 `simulate bench saturation --machine-costs --validators 16`, most runs cut to 24 s. `X` is the bytes that the workers verify in a slot when all are busy. The last column is the highest goodput of the surges.

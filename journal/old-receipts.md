@@ -22,3 +22,16 @@ A shared search gets cheaper for each request as the queue grows, which is the p
 These are single runs on a 32-core machine with a load average of 60 to 90. With the change, a run with a halt of 48 s finished all 558,000 transfers, 45 s after the last restart.
 The run with 60 s still had 199,000 of 679,000 without a receipt 60 s after the load ended, against 265,000 before. In that scenario each transfer is submitted four times, and all banks share one
 certificate and thus one client's memory and threads.
+
+## The locator
+
+With blocks of 32 MB, a shared search still read a whole block for each request ([KB413](bugs/kb413-collapse-beyond-the-ceiling.md)). The option that was rejected above now saves the read too.
+
+| Option | Verdict |
+|---|---|
+| A position in each entry of the transfer index | Not built. It changes the index's format, and enlarges billions of entries |
+| A larger cache | Not built. A backlog of 10 s at the peak is 650 MB |
+| A locator in the archive's record, between the body and the summary (chosen) | It has the block's outline and a 16-bit tag for each transfer. A lookup reads it and the batches whose tags match. Release 0.4.0 skips it |
+
+`locators.rs` asserts that a lookup reads less than a twentieth of its block. A block without a locator is still read whole.
+The API's reads of blocks now have background I/O priority, and decode on their own thread, where they had occupied 0.5 to 0.66 cores of the ledger's workers.
