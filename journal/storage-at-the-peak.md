@@ -38,6 +38,31 @@ With segments of 64 slots the archive stayed at 1.7 to 1.8 GB from 60 to 105 s, 
 Four validators, at 30,000 transfers of 400 bytes a second for 110 s, with slots of 100 ms so that segments turn over, and a window of 60 s: p99 454 ms, and 402 to 626 ms in each 5 s.
 From the sixth tenth on, the largest data directory stayed at 731 to 902 MB and the mean resident memory at 154 to 167 MB. There was no violation.
 
+## A slow bucket
+
+The same benchmark with `--s3-endpoint`, against a local mock that takes 150 ms and carries 50 MB/s for each request, with segments of 48 slots, two cores and the test profile. One run each.
+
+| | Three parts in flight | Three more for each waiting segment, up to 15 |
+|---|---|---|
+| The archive | 1,981 MB at 60 s, and 4,132 MB at 160 s | 2,476 to 3,466 MB, without a trend over 900 s |
+| Resident memory; the index | | 211 to 312 MB; 340 to 560 MB |
+| The longest append; the longest staging write | | 81 ms; 431 ms, on a shared disk |
+
+The cost is up to twelve more parts in memory, and only while segments wait. Networks with small blocks keep three.
+
+## A halt at the peak
+
+Two of four validators froze for 20 s at 100,000 transfers of 400 bytes a second, with three cores and 4 GiB each and one shared disk. Banks resent and polled every 2 s. One run each, and no violation.
+
+| Build | The backlog of 2 million is cleared | Repeated bytes | Largest resident memory | Longest stall with a quorum |
+|---|---|---|---|---|
+| With R13 | 48.7 s | 9% | 1.4 GB | 2.8 s |
+| With later commits | Not by the end of the run | 19% | 1.6 GB | 4.8 s |
+| With the flushed memtables kept in memory | 42.0 s | 4% | 1.4 GB | 6.6 s |
+
+**Memory is within its limit, but full blocks would clear the backlog in 9.3 s.** They were 17 to 21% full. In the first run, reads of the index saturated the disk. In the last it was 50 to 85% busy, no validator used more than 1.3 cores,
+and the link proxy, which shared four cores with the load, was late for a third of its deliveries. The limit was not isolated. With blocks of 32 MB, the sum of a validator's budgets still exceeds 4 GiB (calculated).
+
 ## Misses
 
 - **Transfer index: 0.28 us against 0.1,** for flushes and merges alone. An entry is sorted, copied, checksummed and written once for each level, and no symbol has over a fifth of that. No remedy was tried. A larger memtable would save a level, at the cost of memory and of the replay at a start.

@@ -175,7 +175,7 @@ A trial allowed up to 32 blocks of the same total size while far behind.
 | Up to 32 | 3.09 | 3.98 | 2.73 |
 
 That is inconclusive. The four cores were shared, at load averages of 100 to 235, and a thread waited up to 2 s for one. Three more runs on other cores waited over 5 s, and took 7.6 s with eight blocks and 9.3 and 7.4 s with 32.
-It is worth repeating on a quiet machine. Until then, 30 times real time is not shown on processes: all these runs reached 6 to 21 times.
+All these runs reached 6 to 21 times real time. A deeper queue was [built later](#small-blocks-and-the-start-of-a-download).
 
 ### Not built: blocks in parts
 
@@ -207,3 +207,46 @@ Each download ranked the peers by itself, so state sync, the ids and range sync 
 - `caps_and_refused_ids_survive_a_state_sync` requires two installed states, and got fewer, probably because range sync replayed its short chain first. The laggard's links now have the 100 ms of the other tests of state sync.
 - `forged_history_is_rejected_if_the_first_source_is_random` required two rejected forgeries in each of twelve recoveries, although a random source need not be the forger. After unrelated changes they had 4, 2, 7, 3, 6, 3, 3, 4, 3, 1, 3 and 5, with no timeout, and all twelve were correct.
   It now continues until twelve recoveries have had two, for at most 16. We first blamed the deeper queue above, but it failed without that too.
+
+## A frozen region at the peak
+
+On 100 machines, a region that had been frozen for 20 s at 100,000 transfers a second needed 22.5 s to return. It executed nothing for 5 s, and then 9 or 10 slots a second.
+Each of its validators sent about 90,000 requests for single batches, and asked every validator of the farthest region for a block once.
+
+| Cause | Change | Its test in `catch_up.rs`, without the change |
+|---|---|---|
+| The queued certificates of the outage started a fetch of every batch, although range sync brought the same blocks | No item is requested for a slot that range sync fetches | 371 requests |
+| A laggard verified the signatures of batches that a quorum had already accepted | A certified block needs no check, and a laggard pauses its verification (R13) | Only its assertion on the pause failed. Its rate was then raised, and that was not repeated |
+| Requests on a link that was reset, or that later replies had overtaken, waited for their timeout | They are repeated at once | Both fail |
+| The window counted every block as full | It counts the bytes received | 2,650 ms against 1,350 |
+| An unused peer had the best expected latency | A distant peer is not tried only because it is unused | No test of its own |
+
+`peak-region-outage` on processes, without link-time optimization, one run each on a busy machine, and no violation:
+
+| | At the tip, before | After | Batch requests, before | After | p99 meanwhile in ms, before | After |
+|---|---|---|---|---|---|---|
+| 4 validators with three cores each, frozen for 16 s | 4.2 s | 4.0 s | 14,652 | 1,857 | 804 | 1,115 |
+| 7 validators, frozen for 18 s | 8.3 s | 11.3 s | 76,051 | 3,638 | 1,721 | 7,985 |
+
+**So these runs show fewer requests, and no faster return.** In the first, the laggard's CPU was the limit, at about 25 blocks a second. In the second, all validators slowed down, probably on their shared disk; that was not isolated.
+The repeat on 100 machines failed to start, so the effect there is not measured.
+
+**The first rule for the pause was a mistake.** It began two slots behind `f + 1` peers, on the argument that a chain which lacks the vote waits and so ends the lag. But that holds for up to two thirds of the validators at once.
+In `peak-burst` on 100 machines over half were paused, prepare votes took 1 to 3.6 s, and views timed out, which fed a [collapse](time-breakdown.md). The tests had only one slow validator.
+
+## Small blocks and the start of a download
+
+- The ledger's queue grows for small blocks, to 14 MB and at most half the window. The index's background task is woken for a flush, which the ledger thread used to do.
+- A new peer gets two requests instead of one, and a piece does not wait for a peer that has not replied yet.
+- These changes moved the schedule of `a_laggard_publishes_the_checkpoint_of_an_ended_quorum_in_a_halt`, which then failed on requests that had backed off. A peer's `StateRequest` now repeats them. The test is unchanged.
+
+Four processes behind links of 1 Gbit/s, with no violation. Both columns of `region-return` have the changes of the previous section.
+
+| Case | Before | After | Target |
+|---|---|---|---|
+| `region-return`: 300 slots of 100 ms behind, 3,750 transfers each. From the restart to the tip | 4.38 s | 3.94, 3.92 s | |
+| The others' p99 meanwhile | 542 ms | 2,850 ms in a run whose chain was disturbed, and 526 | |
+| `empty-disk`: about 185 MB of ids (calculated). From the state to the last id, one run each | 2.60 s | 2.55 s, or 58% of the link | 60% |
+
+With slots of 250 ms, the first row is 19 times real time. Between its start and the tip the download ran at 110 to 115 slots a second, which is 27 or 28 times, and 75 to 78% of the link with the live traffic. **The target of 30 is missed,** and `empty-disk` did not gain.
+The ledger thread used 0.3 to 0.7 cores, with a flat profile. Three peers with six requests each are the probable limit.
