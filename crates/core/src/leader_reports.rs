@@ -58,6 +58,7 @@ impl LeaderReporter {
             state.get_leaders().get_preference(),
         );
         if !configuration.get_rules().has_leader_reports()
+            || configuration.get_max_faults() as u64 > configuration.get_parameters().window
             || configuration.find_validator(context.own_index).is_none()
             || !context.can_sign()
             || context.is_behind()

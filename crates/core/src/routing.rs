@@ -46,6 +46,16 @@ fn iter_collectors(
         .flatten()
 }
 
+/// Returns this collector's region. Writes are serial, so its two collectors start from opposite ends.
+fn list_regional_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
+    let members = context.membership.get_region_members(context.own_index);
+    let mut recipients = context.get_region_peers();
+    if iter_collectors(context, members, slot).next() != Some(context.own_index) {
+        recipients.reverse();
+    }
+    recipients
+}
+
 /// Returns this collector's share of the other regions. Each validator has one remote collector,
 /// since those of its region can withhold certificates without making the slot late elsewhere.
 fn list_remote_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
@@ -119,7 +129,7 @@ impl Router {
             .last_late_slot
             .is_none_or(|late_slot| late_slot + timing::CERTIFICATE_BROADCAST_SLOTS < slot)
         {
-            let mut recipients = context.get_region_peers();
+            let mut recipients = list_regional_recipients(context, slot);
             recipients.extend(list_remote_recipients(context, slot));
             return recipients;
         }

@@ -17,10 +17,10 @@ impl Simulation {
         mut message: Message,
     ) {
         self.corrupt_records(node, &mut message);
-        let recipients = recipients.iter().copied().collect();
         if self.nodes[node].behaviors.is_empty() {
             self.send_message(node, recipients, message);
         } else {
+            let recipients = recipients.iter().copied().collect();
             self.run_pipeline(node, vec![(recipients, message)], |_, _| {});
         }
     }
@@ -68,7 +68,7 @@ impl Simulation {
             sends = actor.sends;
         }
         for (recipients, message) in sends {
-            self.send_message(node, recipients, message);
+            self.send_message(node, &Vec::from_iter(recipients.iter()), message);
         }
     }
 }

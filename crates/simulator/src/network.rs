@@ -5,6 +5,7 @@ use std::mem;
 use std::rc::Rc;
 
 use delmora_core::{Input, Message};
+use delmora_types::ValidatorIndex;
 use rand::Rng;
 
 use crate::benchmark::TrafficClass;
@@ -21,12 +22,14 @@ const MAX_RECONNECT_DELAY_MS: u64 = 100;
 const MAX_SEND_QUEUE_MS: u64 = 4_000;
 
 impl Simulation {
+    /// Writes to the recipients in the order of `ordered`, as the node does.
     pub(crate) fn send_message(
         &mut self,
         from: NodeIndex,
-        recipients: ValidatorSet,
+        ordered: &[ValidatorIndex],
         mut message: Message,
     ) {
+        let recipients: ValidatorSet = ordered.iter().copied().collect();
         if self.scenario.is_traced {
             self.trace(format_args!(
                 "v{from} -> {recipients:?} {}",
@@ -55,7 +58,7 @@ impl Simulation {
             }),
             self.scenario.validator_count,
         );
-        for recipient in recipients.iter() {
+        for &recipient in ordered {
             self.transmit_message(from, recipient.to_usize(), packet.clone());
             for twin in first_twin..self.nodes.len() {
                 if self.nodes[twin].validator == recipient {
