@@ -44,3 +44,21 @@ The floor of the margin is one regional hop and the verification of the last bat
 | 3 | 0 | 357 / 525 | 13.0 | 16 |
 
 The gathering lies within the margin and costs nothing. Both at their floors gain 10 ms for 9% more CPU. The defaults stay: batches begin to miss at 12 ms although the simulator has only 1 ms of jitter.
+
+## Slow relays
+
+At 300,000 transfers a second on 100 machines, a block has 270 batches, so every validator relays some of each block, and a region votes when its slowest relay has delivered. Three machines with two stolen cores each handled their messages hundreds of milliseconds late.
+Exactly their three regions sent prepare votes 50 to 150 ms after the proposal, in nearly every slot, and the fourth region after 0 to 10. The largest origin had no standbys, so the voters fetched its batches from other regions.
+
+| Option | Verdict |
+|---|---|
+| Standbys for busy origins | Nine copies of 17 MB/s are 1.2 Gbit/s |
+| A relay reports that its offers arrive late | Faulty origins could make any relay report that |
+| Erasure coding across a region's relays | It needs no timer, but 1.5 times the bytes and 25 times the messages |
+| Relays acknowledge large batches, and each origin avoids the late ones (chosen) | The sample covers every queue on the path, and no third party affects it. A small origin learns slowly, but it has standbys |
+| A relay whose status is over two slots behind is avoided (chosen) | It needs no message, and also covers small batches |
+| A standby forwards after 10 ms once a block needs the batch (chosen) | It waited 30 ms plus the allowance, 50 in all on those machines |
+
+In the simulator, with 28 validators of which four receive everything 150 ms late, the others requested 63 batches in 4 s without the acknowledgements, and none with them.
+
+Judging *leaders* by the same lag failed. Under attack the chain advances ten slots at once, so an honest status in flight looked ten slots old. With `f` abstainers each such skip spoiled a view, and the settled p99 of `partial-leader,abstainer` rose from 621 to 7,298 ms.

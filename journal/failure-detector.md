@@ -88,3 +88,9 @@ Real processes on four shared cores, 16 validators at 2,000 transfers a second, 
 | `slow-disks`: p99 of each 5 s | | 1,930, 686, 656, 669 |
 | `packet-loss`: p99; peers wrongly found silent | 713 | 692; 4 in 20 s, and no view ended early |
 | 40 validators that saturate the four cores: backup slots; peers found silent | 1 of 69 | 0 of 66; 0, after 70 probes |
+
+## Backup views under loss and CPU stops
+
+With 3% loss and two of seven validators stopped for 70 of each 100 ms, 6 to 24% of the slots had a backup view, and no peer was silent. The simulator reproduces it: 6 to 25% over six seeds of 40 s, with 3% of the messages 90 to 270 ms late.
+Of the timeouts, 42 to 66 were deadlines, 0 to 3 came from the detector, and 53 to 252 from L6. One failed view makes its leader a suspect, whose views are then skipped in advance until the schedule passes over it, a window later.
+Such a slot waits for nobody, and the p99 of the real runs was the same as without those backups. Nothing was changed.

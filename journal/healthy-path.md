@@ -44,11 +44,10 @@ The schedule already excludes the leaders of the last `f` slots. Taking the best
 | The same 9 spread among the 25 | 360/528 | 371/533 | 395/547 |
 | us-east and us-west in turn | 363/532 | 373/540 | 396/553 |
 
-In the simulator, `--central-leaders` gives 343/509, 343/509 and 343/512, which is about 24/26 less than with the reservation alone.
-With 16 real processes, `delmora bench central-leaders --rate 1500` had a p99 of 560 to 566 in each 5 s before the change took effect, and 533 to 543 after it (one run).
+In the simulator, that schedule gives 343/509, 343/509 and 343/512, which is about 24/26 less than with the reservation alone.
+With 16 real processes, a change to it at 1,500 transfers a second had a p99 of 560 to 566 in each 5 s before the change took effect, and 533 to 543 after it (one run).
 
-**It is a switch.** The worst case is today's, `f` slots. But today an attacker leads a third of the slots in short runs, and one who owns the listed regions would get the worst case in every cycle, unseen by L6 if it leaves out one bank.
-The ranking is a governed list of regions, and no matrix of round trips: operators must approve it either way, and the list is what they can judge.
+It was first a switch, because of censorship. [central-leaders.md](central-leaders.md) made it the default.
 
 The history is only `W` slots long, so the list has no effect above 195 validators.
 
@@ -63,9 +62,44 @@ With central leaders, seed 1 and `--duration-s 6`, one run each; the last figure
 | 20 | 343/509, 552 (over 10 s) | 395/558, 826 |
 | 10 | 337/502, 673 | 391/554, 788 |
 
-Ten milliseconds gain only 4 to 7, since the proposer waits for late origins instead, and with default costs batches begin to miss their slots. A smaller margin has also failed on machines before. It stays at 20.
+Ten milliseconds gain only 4 to 7, since the proposer waits for late origins instead, and with default costs batches begin to miss their slots. A smaller margin had also failed on machines. It stayed at 20 until verification left the proposer's path.
+
+## Verification on the proposer's path
+
+The slot traces of 100 machines without AVX-512 showed where the rest went. Each cell is the median of a region in a typical slot, in ms:
+
+| | The proposal in its leader's region, after the slot's start | The prepare vote, after the proposal |
+|---|---|---|
+| Idle | 2 | 0 |
+| `healthy` | 13 to 35 | 5 to 30 |
+| `peak-day`, 10,000 banks | 60 to 115 | 0 |
+
+Banks send just before the seal, so most of a slot's signatures reach everybody in its last 50 ms. The leader verified them in one or two jobs and then proposed. Voters started 12 ms before the proposal was due, whatever their jobs took.
+
+| Change | Why it is safe |
+|---|---|
+| A leader proposes batches that it has not verified | Voters verify them anyway, and so does the leader before its own vote. An invalid batch only fails the view |
+| Voters start earlier by the duration of a recent job | |
+| Idle workers share the due batches, in jobs of at least 4 ms | Not at half of their capacity or more, since a job of 375 signatures costs 40% more for each than one of 3,750 |
+| The margin is 10 ms, a relay gathers for 3, and the proposer waits up to 40 | The margin now covers only the arrival. Its sum with the wait is unchanged |
+
+The first version of the first row let a faulty origin fail every honest leader in turn: it sends an invalid batch to that leader only, which then does not serve it, so nobody else learns why.
+The leader now sends it to all, and any invalid batch ends unverified proposals for an hour. A second hole was a batch that is valid under another configuration of the window, so the rule is off around a change.
+
+`simulate bench healthy --duration-s 4`, seed 1, one run each. The simulator's signatures cost as much as with AVX-512, and it runs all jobs on one core, so it shows little of the gain.
+
+| | Default costs | `--machine-costs` |
+|---|---|---|
+| Even leaders | 370/539 | |
+| Central leaders | 345/509 | 394/556 |
+| With the first three changes | 344/508 | 388/553 |
+| The same with a margin of 12 | 337/501 | 393/555 |
+| The same with a margin of 8 | 338/502 | 394/553 |
+| All four, over 6 s, seeds 1 to 3 | 333/499, 337/503, 335/505 | |
+
+Two more changes gained at most 1 ms and were dropped: a relay that serves the proposer for all gathered batches before anybody else, and direct copies to the proposer from 1 kB on.
 
 ## What remains
 
-With all of the above, the simulator meets the median at its default costs and misses the p99 by 9 ms; with the default leaders it misses both. At `--machine-costs` it misses by 45 and 58 ms.
-Propagation with central leaders alone is 458 ms at p99, so the target leaves 42 ms for three fsyncs, the margin and all processing. Regional lanes (calculated: 466 with the costs) were not tried.
+`simulate bench` prints the stages. For a bank in ap-northeast, which sets the p99, a slot is final 175 to 178 ms after its start, against 152 by propagation. Of the difference, 8 ms are three fsyncs and about 10 the serial writes and the collectors' hops.
+The last 6 ms are the simulator's: it charges execution after the decision, where machines have already done it. At `--machine-costs` the proposer also waits 25 ms for origins, probably for those whose link of 300 Mbit/s is relaying a large batch at their seal time.
