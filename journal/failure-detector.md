@@ -94,3 +94,12 @@ Real processes on four shared cores, 16 validators at 2,000 transfers a second, 
 With 3% loss and two of seven validators stopped for 70 of each 100 ms, 6 to 24% of the slots had a backup view, and no peer was silent. The simulator reproduces it: 6 to 25% over six seeds of 40 s, with 3% of the messages 90 to 270 ms late.
 Of the timeouts, 42 to 66 were deadlines, 0 to 3 came from the detector, and 53 to 252 from L6. One failed view makes its leader a suspect, whose views are then skipped in advance until the schedule passes over it, a window later.
 Such a slot waits for nobody, and the p99 of the real runs was the same as without those backups. Nothing was changed.
+
+## Validators that execute late
+
+In `peak-burst` on 100 noisy machines, repeats slowed execution, unequally. Over half of the validators were then more than two slots behind `f + 1` peers and stopped verifying (R13), so prepare votes took 1 to 3.6 s, views timed out and honest leaders became suspects.
+A validator now stops only behind a quorum, which leaves enough voters. The simulator shows neither a gain nor a loss from that, since its slow validators are limited by their messages and not by execution.
+
+A validator whose execution lags also tells its peers, and is skipped as a leader and a relay. It judges itself, by time, so all peers agree and no attacker can frame it by a burst of certificates.
+With two of ten validators three times slower at a CPU factor of 40, the p99 fell from 1,844, 2,503 and 2,706 ms to 1,428, 1,542 and 1,722, at 1,500, 2,000 and 2,500 transfers a second, with both changes.
+With six slow ones the count of reports first hovered around `f`, and 200 to 256 of about 600 certificates came from backup views, against 10 to 40 before. Reports are now ignored for 10 s after more than `f` had one.

@@ -81,9 +81,13 @@ pub(crate) struct Peers {
     resumed_ms: u64,
     /// The validators that report a slow disk.
     slow_disk_count: usize,
+    /// See [`Peers::is_lag_common`].
+    common_lag_until_ms: u64,
     /// Increases with each recomputation.
     pub revision: u64,
     honest_finalized: Slot,
+    /// The highest slot that a quorum without this validator reports as finalized.
+    pub quorum_finalized: Slot,
 }
 
 impl Peers {
@@ -103,6 +107,8 @@ impl Peers {
             first_quorum_ms: None,
             resumed_ms: 0,
             slow_disk_count: 0,
+            common_lag_until_ms: 0,
+            quorum_finalized: Slot(0),
             revision: 0,
             honest_finalized: Slot(0),
         }
@@ -240,6 +246,11 @@ impl Peers {
         self.refresh_round_trips();
 
         let finalized = self.select_finalized(&self.committee);
+        let reports = (self.committee.iter_validators()).filter_map(|peer| self.get_status(peer));
+        self.quorum_finalized = select_nth_highest(
+            reports.map(|status| status.finalized),
+            self.committee.get_quorum() - 1,
+        );
         let previous_finalized = self.honest_finalized;
         self.honest_finalized = (self.select_finalized_bound(own_finalized))
             .filter(|_| !self.counts_retired)
@@ -364,7 +375,7 @@ impl Peers {
 
     /// D2: returns whether `peer` finalizes so late that it is probably short of CPU time.
     pub fn is_slow_relay(&self, peer: ValidatorIndex) -> bool {
-        self.peers[peer].is_slow_relay
+        self.peers[peer].is_slow_relay || self.get_health(peer).is_lagging
     }
 
     /// Returns whether live slots are above the window of `peer`, so that it drops their votes and

@@ -2,6 +2,7 @@
 //! probes the peer itself, and a peer that does not answer is silent. See `journal/failure-detector.md`.
 
 mod disk;
+mod execution;
 mod health;
 mod heartbeats;
 mod rate_limit;
@@ -9,10 +10,12 @@ mod rate_limit;
 use delmora_types::ValidatorIndex;
 
 use self::disk::DiskMonitor;
+use self::execution::ExecutionMonitor;
 pub(crate) use self::health::HealthReporter;
 use self::heartbeats::Heartbeats;
 use self::rate_limit::RateLimit;
 use crate::context::Context;
+use crate::data::BlockStore;
 use crate::message::Liveness;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
@@ -39,6 +42,7 @@ struct PeerState {
 pub(crate) struct FailureDetector {
     heartbeats: Heartbeats,
     disk: DiskMonitor,
+    execution: ExecutionMonitor,
     peers: ValidatorTable<PeerState>,
     /// The peers whose probe the next poll sends.
     unsent_probes: Vec<ValidatorIndex>,
@@ -75,6 +79,13 @@ impl FailureDetector {
         self.disk.is_slow()
             || (pending_ms.checked_sub(timing::DISK_SETTLING_MS))
                 .is_some_and(|excess_ms| excess_ms >= self.get_slow_sync_ms(context))
+    }
+
+    /// L8.
+    pub fn is_execution_lagging(&mut self, context: &Context, blocks: &BlockStore) -> bool {
+        let (now_ms, chain) = (context.now.monotonic_ms, &context.chain);
+        let get_certified = || blocks.find_last_certified(chain.delivered);
+        (self.execution).update_verdict(now_ms, chain.get_finalized(), get_certified)
     }
 
     pub fn handle_message(

@@ -33,6 +33,8 @@ pub struct Health {
     pub is_isolated: bool,
     /// The sender's fsyncs are slow, so it declines to lead.
     pub is_disk_slow: bool,
+    /// The sender executes its certified blocks late, so it declines to lead and to relay.
+    pub is_lagging: bool,
     /// The recipient has not answered the sender's probe.
     pub is_recipient_silent: bool,
 }

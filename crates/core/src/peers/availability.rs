@@ -8,6 +8,8 @@ use crate::{Committee, timing};
 
 /// A peer's report expires after this many status periods, in case its retraction was lost.
 const HEALTH_LIFETIME_PERIODS: u64 = 2;
+/// The chain waits for a common lag, which then ends for a moment. Skipping leaders meanwhile would add to the load.
+const COMMON_LAG_HOLD_MS: u64 = 10_000;
 
 impl Peers {
     pub fn record_message(&mut self, peer: ValidatorIndex) {
@@ -31,9 +33,10 @@ impl Peers {
         (self.peers[peer].health, self.is_stale) = ((health, expiry_ms), true);
     }
 
-    pub fn set_own_disk_slow(&mut self, is_disk_slow: bool) {
+    pub fn set_own_health(&mut self, is_disk_slow: bool, is_lagging: bool) {
         let (health, _) = &mut self.peers[self.own_index].health;
-        self.is_stale |= std::mem::replace(&mut health.is_disk_slow, is_disk_slow) != is_disk_slow;
+        self.is_stale |= (health.is_disk_slow, health.is_lagging) != (is_disk_slow, is_lagging);
+        (health.is_disk_slow, health.is_lagging) = (is_disk_slow, is_lagging);
     }
 
     pub fn record_own_pause(&mut self) {
@@ -82,6 +85,10 @@ impl Peers {
         let (own_health, _) = &mut self.peers[self.own_index].health;
         own_health.is_isolated = self.first_quorum_ms.is_some() && (is_unheard || !has_quorum);
         self.slow_disk_count = self.count_validators(|peer| self.get_health(peer).is_disk_slow);
+        let lagging_count = self.count_validators(|peer| self.get_health(peer).is_lagging);
+        if lagging_count > self.committee.get_max_faults() {
+            self.common_lag_until_ms = self.now_ms + COMMON_LAG_HOLD_MS;
+        }
 
         let mut has_changed = was_reachable != self.is_quorum_reachable();
         for &index in self.membership.get_active() {
@@ -157,7 +164,14 @@ impl Peers {
 
     /// L4: returns whether a backup would probably be quicker than `leader`, which may be this validator.
     pub fn is_slow_leader(&self, leader: ValidatorIndex) -> bool {
-        self.has_slow_disk(leader) || self.peers[leader].is_lagging
+        self.has_slow_disk(leader)
+            || self.peers[leader].is_lagging
+            || (self.get_health(leader).is_lagging && !self.is_lag_common())
+    }
+
+    /// L8: returns whether over `f` validators have lately reported a lag, so that every quorum has one.
+    pub fn is_lag_common(&self) -> bool {
+        self.now_ms < self.common_lag_until_ms
     }
 
     /// L8: returns whether `validator` reports a slow disk. If over `f` do, every quorum has one, and no report counts.

@@ -23,10 +23,7 @@ impl Pipeline {
         has_block: impl Fn(Slot) -> bool,
     ) -> Self {
         let (now, interval_ms) = (context.now, context.get_parameters().slot_interval_ms);
-        let mut certified = context.chain.delivered;
-        while blocks.get_certificate(certified.next()).is_some() {
-            certified = certified.next();
-        }
+        let certified = blocks.find_last_certified(context.chain.delivered);
         let previous = self.last_active;
         if certified > previous {
             (self.last_active, self.activated_ms) = (certified, now.monotonic_ms);

@@ -108,3 +108,18 @@ fn after_an_invalid_batch_a_leader_proposes_no_unverified_one_of_any_origin() {
     leader.advance_clock(10);
     assert_eq!(leader.take_proposals()[0].manifest.get_digests(), []);
 }
+
+/// R13. Up to `2f` validators can be behind `f + 1` others, and a quorum needs some of them.
+#[test]
+fn only_a_quorum_that_is_ahead_pauses_verification() {
+    for (ahead_count, expected) in [(2, &[512][..]), (3, &[])] {
+        let mut voter = Harness::start_voter();
+        voter.stalled_jobs = Some(Vec::new());
+        for peer in voter.quorum.0.into_iter().take(ahead_count) {
+            voter.deliver_status(peer, Slot(3));
+        }
+        deliver_offer(&mut voter, 0, Slot(4), 0);
+        voter.advance_clock(600);
+        assert_eq!(list_job_sizes(&voter), expected);
+    }
+}

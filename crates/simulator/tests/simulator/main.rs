@@ -17,4 +17,5 @@ mod relays;
 mod sampled_view_faults;
 mod sampled_views;
 mod seeds;
+mod slow_execution;
 mod support;

@@ -67,16 +67,16 @@ impl Synchronizer {
     }
 
     /// R13: returns whether to leave the verification of batches to the peers, which a certified block
-    /// does not need. If a quorum lacks this validator's votes, the chain stops and the lag ends.
+    /// does not need. Only a quorum that is ahead counts, so that enough voters remain.
     pub fn update_lag(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
         let (finalized, peers_finalized) = (
             context.chain.get_finalized(),
-            context.peers.get_honest_finalized(),
+            context.peers.quorum_finalized,
         );
         if self.is_lagging {
             // Statuses are older than certificates, so the ledger's queue shows the rest of the lag.
-            self.is_lagging =
-                peers_finalized > finalized || context.chain.delivered > finalized.next();
+            self.is_lagging = peers_finalized > finalized
+                || (context.chain.delivered > finalized.next() && !context.peers.is_lag_common());
         } else if peers_finalized > finalized + MAX_VERIFYING_LAG_SLOTS {
             self.is_lagging = true;
             outbox.count_event(Event::VerificationPaused);
