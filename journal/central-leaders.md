@@ -69,4 +69,5 @@ Backups are not ranked: L5 needs `f + 1` proposers, so a quarter of the slots wo
 ## Wrong guesses
 
 - A suspension first skipped every drawn slot, also those that were drawn evenly before the ranking began.
+- Backups were first drawn from all other regions. With four validators and one down, the other central one then won five slots in a row, and L5 sent a quarter of the slots to coin views. Backups now take turns among the validators that do not lead.
 - Other timing made the model of ids report a wrong outcome. The ledger was right: it migrates a member whose marker conflicts, as documented, and the model did not.

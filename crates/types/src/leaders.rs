@@ -221,9 +221,14 @@ impl LeaderSchedule {
         let recent: BTreeSet<_> = earlier.clone().take(max_faults).collect();
         let is_rested = |info: &&ValidatorInfo| !recent.contains(&info.index);
         let first = if !region_ranks.is_empty() {
-            // Backups prefer no tried leaders here, since too few of those are in other regions (L5).
-            (eligible.iter().copied().filter(is_rested))
-                .min_by_key(|info| region_ranks.get(&*info.region).unwrap_or(&u16::MAX))
+            // Only `f + 1` validators lead view 0, so the backups of those that fail must be others,
+            // and take turns (L5).
+            let earlier = self.slots.iter().rev().take(max_faults);
+            let busy = BTreeSet::from_iter(earlier.flat_map(|leaders| leaders.0.iter().take(2)));
+            let first = (eligible.iter().copied().filter(is_rested))
+                .min_by_key(|info| region_ranks.get(&*info.region).unwrap_or(&u16::MAX));
+            eligible.sort_by_key(|info| busy.contains(&info.index));
+            first
         } else {
             let candidates =
                 exclude_regions(configuration, eligible.clone(), earlier.clone(), max_faults);

@@ -375,3 +375,19 @@ fn an_omission_suspends_the_ranking_for_twice_as_long_each_time() {
         assert_eq!(chain.list_leading_regions(), [1, 3]);
     }
 }
+
+/// L5 would otherwise send slots to coin views.
+#[test]
+fn ranked_leaders_and_their_backups_have_f_plus_1_proposers_without_the_best_region() {
+    for validator_count in [4, 7, 8, 13, 100] {
+        let mut chain = Chain::new(validator_count, Parameters::new(0));
+        chain.report_round_trips(0..validator_count, ROUND_TRIPS_MS);
+        let slots = chain.finalize_slots(1_000, 0, |leader| leader % 4 != 3);
+        let find_proposer =
+            |leaders: &Vec<u16>| leaders.iter().copied().find(|index| index % 4 != 3);
+        for slots in slots[70..].windows(validator_count) {
+            let proposers = BTreeSet::from_iter(slots.iter().map(find_proposer));
+            assert!(proposers.len() > (validator_count - 1) / 3, "{slots:?}");
+        }
+    }
+}

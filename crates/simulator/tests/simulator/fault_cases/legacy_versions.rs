@@ -69,6 +69,8 @@ fn an_empty_disk_replays_versions_1_and_2_and_then_signs() -> Verdict {
     let mut simulation = start_version_1_network()?;
     (0..2).try_for_each(|_| raise_protocol_version(&mut simulation))?;
     let all = simulation.get_all();
+    // An upgraded validator signs no slot of version 2, so all must have finalized the last one.
+    simulation.wait_for_catch_up(all, 1_000)?;
     upgrade_validators(&mut simulation, all)?;
     simulation.lose_disk(UPGRADED, DiskLoss::Wipe)?;
     simulation.wait_for_signing(all, 60_000)?;
