@@ -76,6 +76,17 @@ pub(super) const CASES: &[Case] = &[
     use_targets("bench healthy --misbehaviors leader-only-origin --placement paired --seed 2"),
     use_targets("bench healthy --misbehaviors silent-collector --placement paired --seed 2"),
     use_targets("bench healthy --misbehaviors slow-origin --placement paired --seed 2"),
+    // These attackers own the central regions when they start.
+    use_targets(
+        "bench healthy --duration-s 12 --misbehaviors unavailable-block,abstainer,premature-timeouts --placement regional --late-attack",
+    ),
+    use_targets(
+        "bench healthy --duration-s 12 --misbehaviors censor --placement regional --late-attack",
+    ),
+    use_limits(
+        "bench healthy --validators 200 --duration-s 4 --even-leaders",
+        &[Limit(P99Ms, 600.0), COMPLETION],
+    ),
     use_targets("bench healthy --machine-costs --duration-s 10"),
     use_targets("bench healthy --duration-s 10"),
     use_targets("bench large-transfers --machine-costs --duration-s 10"),
