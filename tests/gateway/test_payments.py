@@ -200,6 +200,8 @@ def test_gateways_that_disagree_on_dated_ids_pay_once(network: Network) -> None:
         for path in ("/payments", "/cancellations"):
             status, content = send_request(second_url + path, message)
             assert (status, b"dated_ids_from" in content) == (503, True)
+    undated = re.sub(rb"<\w*:?IntrBkSttlmDt>[^>]+>", b"", message)
+    assert send_request(f"{urls[0]}/payments", undated)[0] == 503
     assert len(network.read_statement(0)) == 2
 
 

@@ -9,7 +9,9 @@ use delmora_client::Error;
 use delmora_iso20022::Message;
 use delmora_types::{Hash, Marker, derive_batch_marker_id};
 use futures_util::future::try_join_all;
+use jiff::Timestamp;
 use jiff::civil::Date;
+use jiff::tz::Offset;
 
 use crate::gateway::Gateway;
 use crate::http_error::HttpError;
@@ -55,12 +57,14 @@ impl Gateway {
     }
 
     /// Returns the settlement dates of `message` that are not agreed yet. No gateway pays a future one.
+    /// A transaction without a date settles today, and a resend may state that.
     pub(crate) fn list_unagreed_dates(&self, message: &Message) -> BTreeSet<Date> {
         let agreements = self.id_kinds.read();
+        let get_today = || Offset::UTC.to_datetime(Timestamp::now()).date();
         let dates = message
             .transactions
             .iter()
-            .filter_map(|transaction| transaction.settlement_date);
+            .map(|transaction| transaction.settlement_date.unwrap_or_else(get_today));
         let is_agreed =
             |date: &Date| agreements.get(date).and_then(|agreement| agreement.get()) == Some(&true);
         dates
