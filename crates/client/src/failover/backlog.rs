@@ -18,7 +18,8 @@ use super::window::Window;
 
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
 
-/// A late response looks like a skipped request. One copy that succeeds moves all others anyway.
+/// The limit on copies, and on resends in a late chain. A late response looks like a skipped request, and
+/// one copy that succeeds moves all others anyway.
 const MAX_COPIED_BYTES_PER_SLOT: f64 = 256_000.0;
 
 struct Entry {
@@ -476,10 +477,12 @@ impl Backlog {
 
     /// Queues the transfers whose retry or resubmission is due. A request stays with its validator for
     /// `progress_timeout` after that has finalized an earlier one, but for a few such timeouts at most.
+    /// Resends from an endpoint for which `is_limited` holds share the limit on copies.
     /// Returns the endpoints whose canary timed out.
     pub fn requeue_due_transfers(
         &mut self,
         progress_timeout: Duration,
+        is_limited: impl Fn(EndpointIndex) -> bool,
         outbox: &mut Outbox,
     ) -> Vec<EndpointIndex> {
         while let Some((_, transfers)) = self
@@ -499,7 +502,12 @@ impl Backlog {
                 Role::Draining { resend_at } | Role::Canary { resend_at, .. } => resend_at,
                 _ => continue,
             };
-            if outbox.poll_timer(due_at) {
+            let is_charged =
+                matches!(submission.role, Role::Draining { .. }) && is_limited(submission.endpoint);
+            if outbox.poll_timer(due_at.max(self.next_copy_at * is_charged.into())) {
+                if is_charged {
+                    self.charge_copy(outbox.now, submission.byte_count);
+                }
                 let role = std::mem::replace(&mut submission.role, Role::Redundant);
                 endpoints
                     .extend(matches!(role, Role::Canary { .. }).then_some(submission.endpoint));
@@ -509,6 +517,13 @@ impl Backlog {
         self.submissions = submissions;
         self.queue.set_time(outbox.now);
         endpoints
+    }
+
+    /// The limit admits a burst of one slot's bytes.
+    fn charge_copy(&mut self, now: Time, byte_count: usize) {
+        let start = (self.next_copy_at).max(now.saturating_sub(self.timing.slot_interval));
+        let share = byte_count as f64 / MAX_COPIED_BYTES_PER_SLOT;
+        self.next_copy_at = start + self.timing.slot_interval.mul_f64(share);
     }
 
     /// Returns the submissions that have timed out. `get_delay` returns what an endpoint's link adds.
@@ -554,13 +569,11 @@ impl Backlog {
         if standbys.is_empty() || !outbox.poll_timer(self.next_copy_at) {
             return false;
         }
-        // The limit admits a burst of one slot's bytes.
-        let start = (self.next_copy_at).max(now.saturating_sub(self.timing.slot_interval));
-        let share = submission.byte_count as f64 / MAX_COPIED_BYTES_PER_SLOT;
-        self.next_copy_at = start + self.timing.slot_interval.mul_f64(share);
+        let byte_count = submission.byte_count;
         submission.role = Role::Active { is_copied: true };
         submission.waiting_since = now;
         let mut transfers = submission.transfers.clone();
+        self.charge_copy(now, byte_count);
         // A request has the transfers of up to a slot, and a repoll shares it with newer ones.
         let is_skipped =
             |since: Time| since + margin < self.finalized_since + self.timing.slot_interval;

@@ -443,7 +443,10 @@ impl Failover {
         loop {
             self.backlog.window.stated_bytes = self.selector.get_stated_window_bytes();
             let timeout = self.selector.get_stall_timeout();
-            for endpoint in (self.backlog).requeue_due_transfers(timeout, &mut self.outbox) {
+            let is_limited = |endpoint| self.selector.are_resends_limited(endpoint);
+            for endpoint in
+                (self.backlog).requeue_due_transfers(timeout, is_limited, &mut self.outbox)
+            {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
             }
             self.send_queued(planned_wake_at);

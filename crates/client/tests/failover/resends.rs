@@ -64,3 +64,21 @@ fn repeated_pauses_of_the_active_validator_cause_few_resends() {
         assert!(percent <= max_percent, "{pause_ms}: {percent}");
     }
 }
+
+#[test]
+fn a_late_chain_gets_a_megabyte_of_resends_a_second_until_their_validator_has_failed() {
+    let mut network = start_large_bank(10);
+    for agreement_ms in (270..2500).step_by(5) {
+        network.agreement_ms = agreement_ms;
+        network.run_for(10);
+    }
+    let active = network.failover.get_active_endpoint();
+    let initial_count = network.count_moves().1;
+    (network.behaviors[active], network.unheard) = (Behavior::Frozen, vec![active]);
+    network.run_for(1900);
+    let byte_count = (network.count_moves().1 - initial_count) * network.transfer_bytes as u64;
+    assert!((1..=2_000_000).contains(&byte_count), "{byte_count}");
+    network.drain_transfers();
+    let max_ms = network.get_max_latency_ms();
+    assert!(network.abandoned.is_empty() && max_ms <= 8000, "{max_ms}");
+}

@@ -25,7 +25,7 @@ impl Selector {
         self.timely_position = (decayed.max(current), now);
     }
 
-    fn is_slot_late(&self, slot: Slot, observed_at: Time) -> bool {
+    pub(super) fn is_slot_late(&self, slot: Slot, observed_at: Time) -> bool {
         self.get_position(slot, observed_at) + LATE_SLOT_COUNT < self.timely_position.0
     }
 

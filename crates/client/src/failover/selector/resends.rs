@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::{FailureKind, Selector};
-use crate::failover::message::Time;
+use crate::failover::message::{EndpointIndex, Time};
 use crate::failover::timing::{
     DEFERRED_RESEND_DELAY, PAUSE_RESEND_DELAY, REPEATED_PAUSE_RESEND_DELAY,
 };
@@ -34,9 +34,22 @@ impl Selector {
             FailureKind::Unresponsive => false,
             FailureKind::Impaired => !self.endpoints.states[self.route.endpoint].is_isolated,
             FailureKind::Lagging => true,
-            FailureKind::Stalled => is_damped || self.is_chain_late(now),
+            // One that is at the tip and finalizes nothing does not get the transfers into blocks.
+            FailureKind::Stalled => {
+                self.endpoints.proved_slot >= self.get_leading_slot()
+                    && (is_damped || self.is_chain_late(now))
+            }
         };
         DEFERRED_RESEND_DELAY * is_working.into()
+    }
+
+    /// Returns whether `holder` has not failed, and the active validator is late too. A resend then gains
+    /// little, and adds to the load that makes the chain late.
+    pub fn are_resends_limited(&self, holder: EndpointIndex) -> bool {
+        let active = &self.endpoints.states[self.route.endpoint];
+        holder != self.route.endpoint
+            && self.endpoints.states[holder].answered_at.is_some()
+            && self.is_slot_late(active.slot, active.slot_at)
     }
 
     /// Records that a validator that was left has finalized a request that was resent.
