@@ -216,7 +216,7 @@ Each of its validators sent about 90,000 requests for single batches, and asked 
 | Cause | Change | Its test in `catch_up.rs`, without the change |
 |---|---|---|
 | The queued certificates of the outage started a fetch of every batch, although range sync brought the same blocks | No item is requested for a slot that range sync fetches | 371 requests |
-| A laggard verified the signatures of batches that a quorum had already accepted | A certified block needs no check, and a laggard pauses its verification (R13) | Only its assertion on the pause failed. Its rate was then raised, and that was not repeated |
+| A laggard verified the signatures of batches that a quorum had already accepted | A certified block needs no check, and a laggard pauses its verification (R13) | It passes with the pause disabled, so no test shows that the pause is needed beside the first rule |
 | Requests on a link that was reset, or that later replies had overtaken, waited for their timeout | They are repeated at once | Both fail |
 | The window counted every block as full | It counts the bytes received | 2,650 ms against 1,350 |
 | An unused peer had the best expected latency | A distant peer is not tried only because it is unused | No test of its own |
@@ -248,5 +248,6 @@ Four processes behind links of 1 Gbit/s, with no violation. Both columns of `reg
 | The others' p99 meanwhile | 542 ms | 2,850 ms in a run whose chain was disturbed, and 526 | |
 | `empty-disk`: about 185 MB of ids (calculated). From the state to the last id, one run each | 2.60 s | 2.55 s, or 58% of the link | 60% |
 
-With slots of 250 ms, the first row is 19 times real time. Between its start and the tip the download ran at 110 to 115 slots a second, which is 27 or 28 times, and 75 to 78% of the link with the live traffic. **The target of 30 is missed,** and `empty-disk` did not gain.
+With slots of 250 ms, the first row is 19 times real time. Between its start and the tip the download ran at 110 to 115 slots a second, which is 27 or 28 times, and 75 to 78% of the link with the live traffic. **These runs miss the target of 30,** and `empty-disk` did not gain.
 The ledger thread used 0.3 to 0.7 cores, with a flat profile. Three peers with six requests each are the probable limit.
+With seven validators, one run of a later build fetched 311 slots in 2.40 s, or 32 times real time, and was at the tip 3.16 s after the restart, which is 24 times. The others' p99 was 441 ms. The scenario's own outage of 300 s was not run.

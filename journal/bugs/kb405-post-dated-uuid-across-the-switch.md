@@ -69,3 +69,5 @@ That index equals one that never skipped a slot. Distrusting all of them would s
 **Costs.** That scan, once for each upgraded validator, and one record for each validator at the switch. Beyond 5,000 members with post-dated ids, all other members share one time. A chain that starts in version 4 keeps its encoding.
 
 **Tests.** `a_post_dated_id_of_version_3_is_refused_after_a_state_sync`, `false_reports_do_not_count_and_a_faulty_origin_cannot_repeat_a_post_dated_id`, `a_post_dated_uuid_v7_is_not_paid_again_through_validators_that_skipped_its_slot`, and on real storage `crates/storage/tests/storage/post_dated_ids.rs`.
+
+Without the ledger's rule, two of the tests fail. Without the refusal of a validator that skipped slots, three others fail.
