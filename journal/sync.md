@@ -232,7 +232,7 @@ Each of its validators sent about 90,000 requests for single batches, and asked 
 The repeat on 100 machines failed to start, so the effect there is not measured.
 
 **The first rule for the pause was a mistake.** It began two slots behind `f + 1` peers, on the argument that a chain which lacks the vote waits and so ends the lag. But that holds for up to two thirds of the validators at once.
-In `peak-burst` on 100 machines over half were paused, prepare votes took 1 to 3.6 s, and views timed out, which fed a [collapse](time-breakdown.md). The tests had only one slow validator.
+In `peak-burst` on 100 machines over half were paused, prepare votes took 1 to 3.6 s, and views timed out, which fed a [collapse](time-breakdown.md). The tests had only one slow validator. The pause now needs a quorum that is ahead.
 
 ## Small blocks and the start of a download
 
