@@ -42,8 +42,8 @@ impl Pool {
     }
 
     /// D7: returns whether the blocks that wait for execution exceed the credit of large blocks.
-    pub(in crate::data) fn is_execution_late(&self, context: &Context) -> bool {
-        let unexecuted = (self.delivered_bytes).range(context.chain.get_finalized().next()..);
+    pub(in crate::data) fn is_execution_late(&self, finalized: Slot) -> bool {
+        let unexecuted = (self.delivered_bytes).range(finalized.next()..);
         let byte_count: usize = unexecuted.map(|(_, byte_count)| byte_count).sum();
         (self.accounts.find_chain_limit_bytes()).is_some_and(|limit_bytes| byte_count > limit_bytes)
     }
