@@ -31,7 +31,8 @@ pub struct Pkcs11Config {
     pub token_label: String,
     /// The label of the key pair.
     pub key_label: String,
-    /// A file with the user's PIN, which not every user may read. A final line ending is ignored.
+    /// A file with the user's PIN, which not every user may read. A byte order mark and a final line
+    /// ending are ignored.
     pub pin_file: PathBuf,
 }
 
@@ -98,7 +99,7 @@ impl Pkcs11Config {
         let name = format!("pin_file {}", path.display());
         let text = std::fs::read_to_string(path).map_err(|error| format!("{name}: {error}"))?;
         check_secret_mode(path).map_err(|error| format!("pin_file {error}"))?;
-        let pin = text.trim_end_matches(['\r', '\n']);
+        let pin = (text.trim_start_matches('\u{feff}')).trim_end_matches(['\r', '\n']);
         if pin.is_empty() {
             return Err(format!("{name} is empty").into());
         }

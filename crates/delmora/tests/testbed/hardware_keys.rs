@@ -103,6 +103,7 @@ fn a_member_and_the_settlement_agent_sign_with_a_token() {
     run_as_bank("reconcile --member 7", 0, ": 0 transfers");
     write_pin(directory, PIN, 0o600);
     run_as_bank(submit, 0, "");
+    write_pin(directory, &format!("\u{feff}{PIN}\r\n"), 0o600);
     run_as_bank("transfer cancel --id INV-301", 0, "cancelled");
     run_as_bank(
         "settlement close-cycle --cycle 1 --key-file agent-key.json",
