@@ -54,7 +54,7 @@ A faulty standby can only shorten the wait for a validator that has been silent 
 | Canaries, as before | They need a latency of 1 s, a canary and a further transfer, and then leave the open transfers for up to four stall timeouts |
 | While a transfer is late, the client compares slots (chosen) | It sees the whole path, works with release 0.4.0, and moves nothing if all validators are slow. It costs up to four probes a second at each standby, falling to one in 2 s: a third more probes under the simulator's floods |
 
-The standby must prove its slot, and the active validator has 150 ms to reach it. The open transfers move too, since the standby has their receipts.
+The standby must prove its slot, and the active validator has 150 ms to reach it. A small bank's open transfers move too. A large bank's did at first, which was wrong: see [damping](#damping).
 
 ### Slow start
 
@@ -77,15 +77,70 @@ Four validators without delays, a bank of 800 kB a second whose standbys are beh
 | Without padding | 832, 696, 898 | 763, 656, 855 |
 | With it | 471, 471, 465 | 425, 438, 424 |
 
+## Damping
+
+With the changes above, `peak-burst` collapsed on 100 machines that lost 0.6 cores to steal at the median: 724 moves resubmitted 1.6 million transfers, and 25% of the blocks' bytes were repeats, against 2.7% before on quieter machines.
+Repeats slowed execution, which made validators late and unequal, which moved more banks. The records do not say which rule moved them. The lag rule and the shorter silence both resent a large bank's whole backlog from a validator that went on to seal it.
+
+So a move and a resend are separate again, for banks with 64 KiB open:
+
+| Rule | On the virtual clock at 10 MB/s, resubmitted without and with it |
+|---|---|
+| A lagging or slow validator keeps its transfers for 2 s, and longer while it finalizes them. No move for lag goes to a standby that is three slots late itself | All validators late by 0.8 to 3.5 s: 24, 17 and 15% to 0 |
+| A silent one keeps 1 MiB or more for 250 ms, which its next response extends | Ten pauses of 450 ms: 18% to 0. A real freeze takes 250 ms longer |
+| After a resend that proved needless, that is 600 ms, for 8 to 64 s | Ten pauses of 900 ms: 16% to 5%, with the rule above |
+| While the new validator is late too and the old one has failed no probe, resends follow at 1 MB a second | Only on real processes, below |
+
+Fetching the receipts by lookups before any resend was not built. It would cut a large bank's wait at a lagging validator from 2 to 3 s to about 1.3 s (calculated).
+
+Seven validators at 200,000 a second, of which a rotating pair has 22% of two cores. That exceeds their capacity, so every run collapses. One run each, with other changes between the pairs:
+
+| Client | Load, s | Finalized a second | Resubmitted, millions |
+|---|---|---|---|
+| No damping | 16 | 87,629 | 2.1 |
+| The first three rules | 16 | 99,700 | 1.4 |
+| The same | 12 | 115,250 | 0.90 |
+| All four | 12 | 130,858 | 0.82 |
+
+The remaining resends were not traced. They probably leave validators whose API has answered no probe for 2 s.
+
+**A failure:** deferring the resends after every stall in a late chain gave a censoring validator 2 s more. The flood attack below, with seed 7, went from a maximum of 9,736 to 11,105 ms. Now the stalled validator must also be behind.
+
 ## Results
 
-RESULTS
+`peak-region-outage --validators 7 --banks 1000 --duration 20 --warmup 4`, on 16 cores of a busy machine, in ms. The first five rows alternate. The new build also has that day's changes to the validators. No run had a violation.
+
+| Build | p99 during the freeze | p99 from 2 s after the onset | Maximum |
+|---|---|---|---|
+| New | 1,142 | 2,174 | 2,750 |
+| Old | 2,401 | 1,298 | 3,076 |
+| New | 1,003 | 2,476 | 3,358 |
+| Old | 2,415 | 1,468 | 2,845 |
+| New | 1,127 | 2,903 | 3,252 |
+| New, traced | 928 | 1,057 | 1,300 |
+| New, with `central_leaders = false` | 1,025 | 1,084 | 1,510 |
+| New, a few commits earlier, traced | 984 | 1,149 | 1,465 |
+
+**The onset meets its 2 s:** its slowest transfer took 1,220 and 1,396 ms in the two traced runs. While the region is frozen, the p99 settles at 690 to 840.
+
+**The return does not meet its targets.** For about 2 s after it, all banks wait 1.0 to 1.3 s, since slots are late by up to 400 ms while the region catches up on the same cores. That alone puts the p99 from 2 s after the onset over 850.
+The maxima of the first three new runs came later still, from stalls of the chain of 1.1 to 2.3 s. One had seven coin views after 391 timeouts for chain quality, one fsyncs of up to a second, and one a leader without a valid block. The test suite ran beside those three.
+Their causes were not traced, and whether central leaders, which start at about that time, contribute is open.
 
 ### In the simulator
 
-One run each, with other changes of the same day to the core. `gray-failure` has a maximum of 1,410, and 1,428 with central leaders, against 1,600. Which change removed the regression was not separated.
+One run each with `--machine-costs`, and with that day's changes to the core, in ms:
 
-**`slow-disks` still misses:** 191 of 200 banks have a p99 of at most 700 ms, and the worst 901. The five that are over 710 each had one batch that missed its slot; the p99 of such a small bank is its maximum over the 5 s that count.
-No bank was on a slow validator. Staying in the region and central leaders were the two remedies, which took the banks over 700 from 33 to 9.
+| Scenario | Figure | Target |
+|---|---|---|
+| `region-outage`: maximum; settled p99; stall | 1,054; **728**; **646** | 1,200; 650; 500 |
+| `max-faults`: maximum; p99 | 1,096; **854** | 1,300; 850 |
+| `gray-failure`: maximum | 1,427 | 1,500 |
+| `slow-disks`: the worst bank's p99 | **926** | 700 |
+
+`gray-failure` had 1,600 before, and 1,410 before central leaders. Which change removed that regression was not separated.
+
+**`slow-disks` still misses.** In an earlier run 191 of 200 banks had a p99 of at most 700 ms, and the worst 901. The four worst each had one request that missed its slot; the p99 of such a small bank is its maximum over the 5 s that count.
+None of the four was on a slow validator. Staying in the region and central leaders were the two remedies, which took the banks over 700 from 33 to 9.
 
 `transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin` at 16 validators has a settled p99 of either about 1.1 s or 1.5 to 1.7 s. Of seven seeds, two had the second without these changes and three with them. The cause of the two modes was not traced.
