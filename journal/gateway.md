@@ -18,6 +18,7 @@ The id follows from the message, and a final status needs a proof of what used t
 A model tester found the last three, and that a resend was `AM05` if its header named the creditor by another id, or had another date.
 It also paid one message twice through gateways with different `dated_ids_from`, which the design leaves to the bank. Now the first payment of a date writes a marker with that date's kind of ids, and a gateway that disagrees refuses.
 That costs one permanent id a date, and one more round trip or slot for each process's first payment of a date. A governed setting would have needed 67 approvals for a bank's own choice.
+The marker first had the id of a named file's, so `--batch-id 2027-01-10` blocked that date; it now has its own domain. A pacs.028 and `/readyz` read it too.
 A message without a date counts as today's. One gap remains: the commands do not derive a dated id from a UETR, so `transfer cancel --id UETR` cancels another id.
 
 Smaller decisions:

@@ -205,6 +205,25 @@ def test_gateways_that_disagree_on_dated_ids_pay_once(network: Network) -> None:
     assert len(network.read_statement(0)) == 2
 
 
+def test_a_gateway_that_disagrees_gives_no_status_and_is_not_ready(network: Network) -> None:
+    today = str(datetime.datetime.now(datetime.UTC).date())
+    dated, paid = network.add_gateway(0, dated_ids_from="2020-01-01"), Payment(date="2020-01-02")
+    reference = f"<OrgnlTxRef><IntrBkSttlmDt>{paid.date}</IntrBkSttlmDt></OrgnlTxRef>"
+    request = build_pacs028(f"<OrgnlUETR>{paid.uetr}</OrgnlUETR>{reference}")
+    assert post_message(dated.url, request) == ["PDNG NARR"]
+    assert dated.is_ready()
+    assert post_message(network.gateways[0].url, build_pacs008(paid, Payment(date=today))) == ["ACSC"] * 2
+    assert post_message(dated.url, request) == ["PDNG NARR"]
+    assert not dated.is_ready()
+
+
+def test_a_file_that_is_named_after_a_date_does_not_block_it(network: Network, tmp_path: Path) -> None:
+    today, transfers = str(datetime.datetime.now(datetime.UTC).date()), tmp_path / "transfers.csv"
+    transfers.write_text("creditor_member,amount,currency\n1,1.00,EUR\n")
+    run_delmora("transfer", "submit", transfers, "--batch-id", today, "--date", today, *network.options)
+    assert post_message(network.gateways[0].url, build_pacs008(Payment(date=today))) == ["ACSC"]
+
+
 def test_dated_ids_need_no_quota(tmp_path: Path) -> None:
     with start_network(tmp_path / "devnet", "--permanent-id-quota", "0") as network:
         today = str(datetime.datetime.now(datetime.UTC).date())

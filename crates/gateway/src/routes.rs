@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::gateway::{Gateway, run_work};
 use crate::http_error::HttpError;
+use crate::id_kinds::get_today;
 use crate::instruction::derive_id;
 use crate::json::StatusJson;
 use crate::payments::Operation;
@@ -264,5 +265,11 @@ async fn get_readiness(State(gateway): GatewayState) -> Result<&'static str, Htt
         ))
     })??;
     gateway.check_keys().map_err(HttpError::defer_request)?;
+    let today = get_today();
+    if gateway.look_up_agreement(today).await? == Some(false) {
+        return Err(HttpError::defer_request(
+            gateway.describe_disagreement(today),
+        ));
+    }
     Ok("ready\n")
 }

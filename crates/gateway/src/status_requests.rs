@@ -1,8 +1,11 @@
 //! Answers pacs.028.
 
+use std::collections::{BTreeSet, HashMap};
+
 use delmora_client::{Error, Finality, Lookup};
 use delmora_iso20022::{Message, Status};
 use delmora_types::TransferBody;
+use futures_util::future::try_join_all;
 use tokio::time::{Instant, timeout_at};
 
 use crate::details::{DetailsError, get_amount};
@@ -42,9 +45,34 @@ impl Gateway {
         deadline: Instant,
     ) -> Vec<Status> {
         let dated_ids_from = self.config.dated_ids_from;
+        let dates = BTreeSet::from_iter(
+            message
+                .transactions
+                .iter()
+                .filter_map(|transaction| transaction.settlement_date),
+        );
+        let lookups = dates
+            .into_iter()
+            .map(async |date| Ok::<_, Error>((date, self.look_up_agreement(date).await?)));
+        let Ok(Ok(agreements)) = timeout_at(deadline, try_join_all(lookups)).await else {
+            return vec![
+                report_pending("no validator answered in time");
+                message.transactions.len()
+            ];
+        };
+        let agreements: HashMap<_, _> = agreements.into_iter().collect();
+        let get_agreement =
+            |index: usize| agreements[&message.transactions[index].settlement_date?];
         let mut statuses = Vec::new();
         let (mut indexes, mut keys) = (Vec::new(), Vec::new());
         for (index, transaction) in message.transactions.iter().enumerate() {
+            if let Some(date) = transaction
+                .settlement_date
+                .filter(|_| get_agreement(index) == Some(false))
+            {
+                statuses.push(report_pending(self.describe_disagreement(date)));
+                continue;
+            }
             statuses.push(report_pending(
                 match derive_id(transaction, dated_ids_from) {
                     None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId",
@@ -73,7 +101,12 @@ impl Gateway {
                 }
                 Lookup::Cancelled { .. } => report_cancelled(),
                 Lookup::LimitExceeded { .. } => report_limit_exceeded(),
-                Lookup::Expired { is_final: true } => report_expired(),
+                // Until the date has a marker, another gateway may pay it under a permanent id.
+                Lookup::Expired { is_final: true }
+                    if get_agreement(indexes[position]).is_some() =>
+                {
+                    report_expired()
+                }
                 Lookup::Indeterminate { reason } => report_pending(reason),
                 Lookup::Pending => report_pending("a validator holds the payment"),
                 Lookup::Unknown | Lookup::Expired { .. } => report_pending(

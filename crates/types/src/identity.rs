@@ -66,12 +66,17 @@ pub fn derive_retry_id(id: &[u8; 16], number: u8) -> [u8; 16] {
     retry_id
 }
 
-/// Returns the id of the marker `number`, from 1, of the batch with the normalized `name` (F2).
+/// Returns the id of the marker `number`, from 0, of the batch with the normalized `name` (F2).
 pub fn derive_batch_marker_id(name: &str, number: u64) -> [u8; 16] {
     derive_reserved_id(
         "delmora/v4/batch-id",
         &[&number.to_be_bytes(), name.as_bytes()],
     )
+}
+
+/// Returns the id of the marker that fixes a gateway's kind of ids on `date`, which has the form `2027-01-31`.
+pub fn derive_date_marker_id(date: &str) -> [u8; 16] {
+    derive_reserved_id("delmora/v4/date-id", &[date.as_bytes()])
 }
 
 /// Returns the id of a migration's progress marker `number`, from 1.

@@ -89,8 +89,8 @@ pub use finalized_block::{ExecutionRecord, FinalizedBlock};
 pub use gap::{Gap, GapContent};
 pub use genesis::Genesis;
 pub use identity::{
-    IdKind, derive_batch_marker_id, derive_migrated_marker_id, derive_progress_marker_id,
-    derive_renewal_id, derive_retry_id, make_dated_id,
+    IdKind, derive_batch_marker_id, derive_date_marker_id, derive_migrated_marker_id,
+    derive_progress_marker_id, derive_renewal_id, derive_retry_id, make_dated_id,
 };
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
