@@ -144,6 +144,10 @@ pub struct Config {
     /// The cores that the process may use, which limit its verification jobs.
     #[serde(skip)]
     pub core_count: usize,
+    /// A small verification job starts this much later, unless a block waits for it. That saves CPU
+    /// time and can delay a vote by one job, so only a shared machine sets it (`journal/wake-ups.md`).
+    #[serde(skip)]
+    pub small_job_delay_ms: u64,
     /// A stalled slot asks for state again (R5). The simulator also runs without this, so that it
     /// detects a drop which the other rules of R5 miss.
     #[serde(skip)]
@@ -170,6 +174,7 @@ impl Default for Config {
             max_replayed_slots: 4_096,
             start_uptime_ms: None,
             core_count: 2,
+            small_job_delay_ms: 0,
             requests_stalled_state: true,
             #[cfg(feature = "mutations")]
             mutation: None,

@@ -23,7 +23,9 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<String, String>,
     /// After sockets were ready, they wake the network thread no sooner than this, so that their
-    /// messages share one turn. At 10 ms that saves about a fifth of a validator's CPU time at the
+    /// messages share one turn. The validator also gathers small verification jobs.
+    ///
+    /// At 10 ms that saves about a fifth of a validator's CPU time at the
     /// reference load. It is off because it adds about 20 ms to finality; set it where many
     /// validators share a machine (`journal/wake-ups.md`).
     #[serde(default)]

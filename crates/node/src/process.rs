@@ -16,6 +16,8 @@ use crate::{Config, Error, Observer, ObserverConfig, Validator};
 
 /// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A small verification job gathers the batches of this many coalescing intervals.
+const SMALL_JOB_DELAY_INTERVALS: u64 = 5;
 
 /// Runs a validator until SIGTERM or SIGINT. The API accepts on the calling thread.
 ///
@@ -23,6 +25,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 pub fn run_validator(config: &Config) -> Result<(), Error> {
     let (mut config, core_count) = (config.clone(), get_core_count(config.max_cores));
     config.consensus.core_count = core_count;
+    config.consensus.small_job_delay_ms =
+        SMALL_JOB_DELAY_INTERVALS * u64::from(config.network.coalescing_interval_ms);
     if std::env::var_os("DELMORA_SKIP_BOOT_WAIT").is_none() {
         config.consensus.start_uptime_ms = Some(Clock::new().get_now().monotonic_ms);
     }

@@ -44,6 +44,8 @@ struct Contents {
 struct Layout {
     transfers: Vec<TransferLocation>,
     runs: Vec<RunLocation>,
+    /// The transfers outside of runs.
+    single_count: usize,
     /// The longest ranges of transfers with one debtor, each with the index that follows it, and its ids.
     debtor_ends: Vec<(MemberId, u32, IdRange)>,
 }
@@ -78,6 +80,7 @@ impl Layout {
             if !bundle::is_run(input) {
                 let transfer = TransferRef::decode_prefix(&mut input)?;
                 layout.push_transfer(offset, transfer.bytes, None);
+                layout.single_count += 1;
                 bodies.push(transfer.get_body());
                 adjacent_run = None;
                 continue;
@@ -250,6 +253,11 @@ impl Batch {
     /// The number of transfers.
     pub fn get_transfer_count(&self) -> usize {
         self.0.body_hashes.len()
+    }
+
+    /// The number of single transfers and of runs. It reads no transfer.
+    pub fn get_signature_count(&self) -> usize {
+        self.0.layout.single_count + self.0.layout.runs.len()
     }
 
     /// Iterates over the transfers in order.

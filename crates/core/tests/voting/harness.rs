@@ -52,6 +52,19 @@ impl Harness {
         durable_records: Vec<Record>,
         core_count: usize,
     ) -> Self {
+        let config = Config {
+            core_count,
+            ..Config::default()
+        };
+        Self::start_with_config(index, now_ms, durable_records, config)
+    }
+
+    pub fn start_with_config(
+        index: ValidatorIndex,
+        now_ms: u64,
+        durable_records: Vec<Record>,
+        config: Config,
+    ) -> Self {
         let (nonce, ledger) = ([1; 32], MemoryLedger::new(&NETWORK.genesis));
         let setup = Setup {
             verifier: Arc::new(create_verifier()),
@@ -63,8 +76,7 @@ impl Harness {
             signer: Arc::new(get_keys(index).clone()),
             config: Config {
                 vote_routing: VoteRouting::AllToAll,
-                core_count,
-                ..Config::default()
+                ..config
             },
             nonce,
             runtime_record: None,

@@ -1,7 +1,7 @@
 //! Verification jobs, and proposals that do not wait for them (D3, D4).
 
-use delmora_core::Message;
 use delmora_core::message::{BatchOffer, Envelope, Route};
+use delmora_core::{Config, Message};
 use delmora_types::{Batch, Hash, Signature, Slot, TransferBody, ValidatorIndex};
 
 use crate::harness::Harness;
@@ -73,6 +73,26 @@ fn idle_workers_share_the_due_batches_if_one_job_would_take_long() {
         harness.advance_clock(10);
         assert_eq!(list_job_sizes(&harness), expected);
     }
+}
+
+#[test]
+fn only_a_small_job_that_no_proposer_needs_waits_for_the_small_job_delay() {
+    let list_sizes = |index, start_ms, batch_count, elapsed_ms| {
+        let config = Config {
+            small_job_delay_ms: 100,
+            ..Config::default()
+        };
+        let mut harness = Harness::start_with_config(index, start_ms, Vec::new(), config);
+        harness.stalled_jobs = Some(Vec::new());
+        (0..batch_count).for_each(|index| _ = deliver_offer(&mut harness, 0, SLOT, index));
+        harness.advance_clock(elapsed_ms);
+        list_job_sizes(&harness)
+    };
+    let voter = Harness::start_voter().index;
+    assert_eq!(list_sizes(voter, START_MS, 1, 90), [0; 0]);
+    assert_eq!(list_sizes(voter, START_MS, 1, 140), [512]);
+    assert_eq!(list_sizes(voter, START_MS, 2, 90), [1_024]);
+    assert_eq!(list_sizes(get_leader(0), START_MS - 10, 1, 10), [512]);
 }
 
 fn start_leader() -> Harness {

@@ -25,7 +25,7 @@ impl Batch {
         let mut layout = Layout {
             transfers: Vec::with_capacity(transfer_count),
             runs: Vec::with_capacity(parts.iter().map(|part| part.0.layout.runs.len()).sum()),
-            debtor_ends: Vec::new(),
+            ..Layout::default()
         };
         for part in parts {
             layout.append_layout(&part.0.layout, bytes.len());
@@ -54,6 +54,7 @@ impl Layout {
     /// Appends the layout of bytes that start at `offset`.
     fn append_layout(&mut self, other: &Self, offset: usize) {
         let (run_count, transfer_count) = (self.runs.len() as u32, self.transfers.len() as u32);
+        self.single_count += other.single_count;
         for &(debtor, end, ids) in &other.debtor_ends {
             self.extend_debtor(debtor, transfer_count + end, ids);
         }
