@@ -118,13 +118,13 @@ The remaining resends were not traced. They probably leave validators whose API 
 | Old | 2,415 | 1,468 | 2,845 |
 | New | 1,127 | 2,903 | 3,252 |
 | New, traced | 928 | 1,057 | 1,300 |
-| New, with `central_leaders = false` | 1,025 | 1,084 | 1,510 |
+| New, with `central_leaders = false`, twice | 1,025; 1,032 | 1,084; 1,169 | 1,510; 1,476 |
 | New, a few commits earlier, traced | 984 | 1,149 | 1,465 |
 
 **The onset meets its 2 s:** its slowest transfer took 1,220 and 1,396 ms in the two traced runs. While the region is frozen, the p99 settles at 690 to 840.
 
 **The return does not meet its targets.** For about 2 s after it, all banks wait 1.0 to 1.3 s, since slots are late by up to 400 ms while the region catches up on the same cores. That alone puts the p99 from 2 s after the onset over 850.
-The maxima of the first three new runs came later still, from stalls of the chain of 1.1 to 2.3 s. One had seven coin views after 391 timeouts for chain quality, one fsyncs of up to a second, and one a leader without a valid block. The test suite ran beside those three.
+The maxima of the first three new runs came later still, from stalls of the chain of 1.1 to 2.3 s. One had seven coin views after 391 timeouts for chain quality, one fsyncs of up to a second, and one a leader without a valid block. The test suite and two simulations ran on other cores during the alternating runs.
 Their causes were not traced, and whether central leaders, which start at about that time, contribute is open.
 
 ### In the simulator
