@@ -81,3 +81,7 @@ The collapse was a loop, and two of the remedies fed it:
 4. Laggards paused their verification once `f + 1` peers were ahead, which can hold for 66 of them. Prepare votes took 1 to 3.6 s, and views timed out.
 
 Each link got its own remedy, so that none has to be perfect.
+
+## The third run
+
+The questions: is the loop broken, and is the new code better than commit 3a251990 on the same machines? 112 machines start, and those with the most steal in a probe are left out.
