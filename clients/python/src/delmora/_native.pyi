@@ -14,6 +14,7 @@ __all__ = [
     "Client",
     "EncodedBody",
     "Notifier",
+    "Pkcs11Key",
     "Receipt",
     "ReceiptReader",
     "ReceiptWriter",
