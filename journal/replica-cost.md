@@ -113,8 +113,8 @@ A slot has 168 signatures in certificates, 110 on envelopes and 24 on votes, and
 | Voters gather late batches for 10 or 30 ms instead of 2 | In the simulator, 2.8 and 2.3 jobs a slot instead of 3.1, at most 2% less CPU, and a p99 of 589 and 593 ms instead of 587. Not kept |
 | A voter waits as long as a batch is late, up to 60 ms | On a late machine a slot has up to 14 jobs instead of 3, which doubles their CPU. The guess was that late batches cause them. With real processes the count did not fall (4,190 and 13,716 against 2,910 and 6,336, with much noise), so they probably come from batches that follow their proposal. Not kept |
 | Each validator pinned to one of eight groups of four cores, or to one core | 75 and 65 ms instead of 58, and a p99 of 3.4 and 6.0 s instead of 1.6, in one run each. The busy machine makes that inconclusive. Not kept |
-| Cached decompressed keys | Not built. Decompression is 6% of the CPU, and half of it is for the signatures' own points. No library has a ZIP-215 batch that takes such keys |
-| The core runs on the network thread when it is idle | Not built. It would save most of the core's wake-ups, about 6% by calculation, but a long turn or a full WAL would then stall the links |
+| Cached decompressed keys | [Built and removed](signature-verification.md#what-remains). Decompression is 6% of the CPU, and half of it is for the signatures' own points. No library has a ZIP-215 batch that takes such keys |
+| The core runs on the network thread when it is idle | At first not built, since a long turn or a full WAL would stall the links. [wake-ups.md](wake-ups.md) has the later design |
 | Envelopes are verified only when an origin is blamed | Not built. About 6% by calculation. A relay could use up another origin's credit |
 
 With nearly empty blocks and real slots, a validator takes 64 ms a second in the starting commit and 75 with the failure detector's heartbeats, which add 200 switches a second. Signatures are 25 ms of both.
