@@ -34,6 +34,17 @@ Each one became visible only after the one before it was fixed.
 
 In the last row a block's execution took 9.6 ms, and a validator 1.7 cores.
 
+With all fixes, the client's damping of resends and a surge of 4 s, also without audits. The targets are 300,000 a second, 1 s and 5 s:
+
+| Run | Goodput in the surge | Other banks' p99, ms | Backlog cleared after, s | Normal latency after that, s | Failovers |
+|---|---|---|---|---|---|
+| Before the last changes to leaders, with many backup and coin views; 36 s | 560,000 | 957 | 31.5 | Not before the end | 322 |
+| After them; 36 s | 619,000 | 943 | 8.6 | 0 | 10 |
+| The same; 28 s | 558,000 | **1,485** | **Not in 24 s** | | 193 |
+| The same; 28 s | 678,000 | 945 | 5.7 | 1 | 16 |
+
+Other work on the machine differed between the runs, and was not recorded.
+
 `ceiling` for 20 s, one run each:
 
 | Offered, thousands a second | 400 | 600 | 800 | 1,000 |
@@ -41,12 +52,29 @@ In the last row a block's execution took 9.6 ms, and a validator 1.7 cores.
 | Goodput with seven cores a validator, and four for the generator | 369 | 434 | 389 | 356 |
 | Goodput with five cores a validator, and a cheaper generator | 370 | 575 | 728 | 763 |
 | Its p99, ms | 743 | 1,015 | 1,763 | 4,107 |
+| Goodput with all fixes | 381 | 563 | 670 | 785 |
+| Its p99, ms | 791 | 1,479 | 2,861 | 3,631 |
 
-In the first row the generator took 8.8 us a transfer, and was the limit. In the second, a validator took 3.1 us a transfer and at most two cores, and the origin 0.9 us more.
+In the first row the generator took 8.8 us a transfer, and was the limit. In the second, a validator took 3.1 us a transfer and at most two cores, and the origin 0.9 us more; with all fixes, 2.9 and 2.2 us.
 
 ## What remains
 
-- After the surge the largest bank's backlog cleared at only about 100,000 a second more than it sent, so a normal latency within 5 s of the backlog's end is not shown.
-  One task serves its connection on each side. Those threads also waited for a core two to four times as long as they ran, so the limit is not isolated.
+- In the slow runs the largest bank's latency stayed above its resend interval of 2 s, and banks resent 7 million transfers, against 1.4 to 2.4 million in the others.
+  One task serves that bank's connection on each side, which is probably the limit. Those threads also waited for a core two to four times as long as they ran, so it is not isolated.
+- The scenario's own surge of 10 s was not run on one machine, for lack of disk space.
 - Sealing still runs on the consensus thread.
-- Nothing tests the rule that an origin whose ledger is behind seals one batch at a time.
+- A leader that omits a repetitive batch for three blocks can cause a report of omission, which suspends the ranking of leaders. The two runs whose events were checked had none.
+
+## Other scenarios
+
+One run each on 16 cores, with complete audits and no violation:
+
+| Scenario | Result |
+|---|---|
+| `peak-uneven`, 7 validators with two cores, 100,000 a second | All finished; p99 5.3 s; 141,000 resubmitted, and 0.2% of the blocks' bytes repeated |
+| `peak-deadlines`, 4 validators with three cores, 700 banks, 50,000 a second and ten times that for 3 s | 50,277 of 3 million expired, all with proofs, the last 5.4 s after its deadline. Other banks' p99 in the surge was 1,350 ms |
+| `full-blocks`, 4 validators | p99 670 ms |
+| `many-banks`, 4 validators, 1,200 banks | p99 555 ms, and 546 at the shared home. The origin took 11 us more for an own transfer |
+
+`saturation` (KB15) did not change. With four validators at `--rate 2700`, in two alternating pairs, small banks' p99 in the last three surges was 1.8 to 2.2, 3.7 to 5.6 and over 8.7 s before these changes,
+and 2.0, 3.9 to 4.5 and 8.4 to 8.9 s after. Failovers rose from about 385 to 650.

@@ -142,21 +142,40 @@ async fn a_client_learns_only_the_window_of_its_own_member() {
     assert_eq!(other, FlowState::default());
 }
 
-#[tokio::test]
-async fn the_window_grows_with_a_change_of_the_block_size() {
-    let fixture = Fixture::start().await;
-    let old_state = probe_member(&fixture, &fixture.client, 0).await;
-    let max_block_bytes = 64_000_000;
+fn change_block_size(fixture: &Fixture, max_block_bytes: u64) {
     let change = Change {
         operations: vec![Operation::SetMaxBlockBytes { max_block_bytes }],
         ..build_change(1)
     };
-    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
+    let batch = GovernanceRecord::from(approve_change(fixture, change, 3)).to_batch();
     (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
     (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
-    let new_state = probe_member(&fixture, &fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn the_window_grows_with_a_change_of_the_block_size() {
+    let fixture = Fixture::start().await;
+    let old_state = probe_member(&fixture, &fixture.client, 1).await;
+    change_block_size(&fixture, 16_000_000);
+    // Open resends raise the connection's limit above the window of member 1, and take no quota.
+    let transfers = fixture.sign_large_transfers(0..200);
+    let mut requests = Vec::new();
+    let mut new_state = probe_member(&fixture, &fixture.client, 1).await;
+    while new_state.window_bytes < Some(56_000_000) && requests.len() < 90 {
+        requests.push(fixture.start_submit(&transfers, LONG_TIMEOUT_MS));
+        fixture.submit_now(&transfers).await;
+        new_state = probe_member(&fixture, &fixture.client, 1).await;
+    }
     assert_eq!(
         (old_state.window_bytes, new_state.window_bytes),
-        (Some(7_000_000), Some(32_000_000))
+        (Some(7_000_000), Some(56_000_000))
     );
+}
+
+#[tokio::test]
+async fn an_idle_connection_may_send_half_a_large_block() {
+    let fixture = Fixture::start().await;
+    change_block_size(&fixture, 64_000_000);
+    let state = probe_member(&fixture, &fixture.client, 0).await;
+    assert_eq!(state.window_bytes, Some(32_000_000));
 }
