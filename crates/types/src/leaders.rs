@@ -180,7 +180,10 @@ impl LeaderSchedule {
         let view_count = configuration.get_parameters().backup_views as usize + 1;
         let mut ranks = self.preference.rank_regions(configuration, slot);
         // With a shorter history, the preferred regions could have under `f + 1` leaders in all (L5).
-        ranks.retain(|_, _| configuration.get_max_faults() <= self.slots.len());
+        // So could the few validators that remain beside many failed ones.
+        let max_faults = configuration.get_max_faults();
+        ranks
+            .retain(|_, _| max_faults <= self.slots.len() && 2 * self.failed.0.len() <= max_faults);
         let leaders = match configuration.get_rules() {
             ProtocolVersion::V1 => rotate_leaders(configuration, slot, view_count),
             _ => self.draw_leaders(configuration, slot, view_count, &ranks),

@@ -391,3 +391,14 @@ fn ranked_leaders_and_their_backups_have_f_plus_1_proposers_without_the_best_reg
         }
     }
 }
+
+#[test]
+fn regions_are_not_ranked_while_many_leaders_are_passed_over() {
+    for (failed_count, expected_count) in [(2, 2), (3, 4)] {
+        let mut chain = Chain::new(16, Parameters::new(0));
+        chain.report_round_trips(0..16, ROUND_TRIPS_MS);
+        let is_working = |leader| leader % 4 != 3 || leader / 4 >= failed_count;
+        chain.finalize_slots(100, DEADLINE_MS, is_working);
+        assert_eq!(chain.list_leading_regions().len(), expected_count);
+    }
+}

@@ -87,6 +87,9 @@ pub(super) const CASES: &[Case] = &[
         "bench healthy --validators 200 --duration-s 4 --even-leaders",
         &[Limit(P99Ms, 600.0), COMPLETION],
     ),
+    // The leaders of protocol version 3, of a new chain and of a suspension (S9).
+    use_targets("bench max-faults --machine-costs --even-leaders"),
+    use_targets("bench healthy --duration-s 10 --even-leaders"),
     use_targets("bench healthy --machine-costs --duration-s 10"),
     use_targets("bench healthy --duration-s 10"),
     use_targets("bench large-transfers --machine-costs --duration-s 10"),

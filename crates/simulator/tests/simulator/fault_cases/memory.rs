@@ -77,13 +77,20 @@ fn measure_peaks(
 
 #[test]
 fn state_levels_off_under_a_flood_and_honest_traffic_is_served() -> Verdict {
-    [1, 3].into_iter().try_for_each(compare_flood_peaks)
+    compare_flood_peaks(1, false)?;
+    compare_flood_peaks(3, false)
 }
 
-fn compare_flood_peaks(minute_count: usize) -> Verdict {
-    // The flooder would suspend the ranking (S9) in one interval, and lead with a full block after a long pause.
-    let mut scenario =
-        configure_validators(create_scenario(), |config| config.central_leaders = false);
+/// The flooder suspends the ranking (S9), and then leads with a full block. Each interval includes that.
+#[test]
+fn state_levels_off_under_a_flood_with_central_leaders() -> Verdict {
+    compare_flood_peaks(6, true)
+}
+
+fn compare_flood_peaks(minute_count: usize, central_leaders: bool) -> Verdict {
+    let mut scenario = configure_validators(create_scenario(), |config| {
+        config.central_leaders = central_leaders
+    });
     scenario.parameters.max_block_bytes = 10_000;
     scenario.misbehaviors = vec![(ValidatorIndex(1), Misbehavior::Flooder)];
     let mut simulation = start_network(scenario, 30_000)?;
