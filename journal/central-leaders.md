@@ -71,4 +71,5 @@ Backups are not ranked: L5 needs `f + 1` proposers, so a quarter of the slots wo
 - A suspension first skipped every drawn slot, also those that were drawn evenly before the ranking began.
 - Backups were first drawn from all other regions. With four validators and one down, the other central one then won five slots in a row, and L5 sent a quarter of the slots to coin views. Backups now take turns among the validators that do not lead.
 - That was not enough beside `f` leaders that are passed over. With `f` more skipped, the schedule alone triggered L5 in 2.0% of the slots at four validators and 0.8% at 13, against 0.8% and 0.05% under the even draw. So the ranking now pauses while over `f / 2` are passed over.
+- With saturated CPUs, honest leaders omitted batches that they had not verified yet, and the suspension added 61 backup views to that load. A saturated origin now waits for nine blocks.
 - Other timing made the model of ids report a wrong outcome. The ledger was right: it migrates a member whose marker conflicts, as documented, and the model did not.
