@@ -85,3 +85,48 @@ Each link got its own remedy, so that none has to be perfect.
 ## The third run
 
 The questions: is the loop broken, and is the new code better than commit 3a251990 on the same machines? 112 machines start, and those with the most steal in a probe are left out.
+The 100 that remained had AVX-512, and still lost 0.1 to 0.4 cores at the median, 0.9 to 1.8 at the 90th percentile and 2.5 to 3.9 at worst. Each figure is one run of 15 to 40 s; the two builds did not alternate three times. No run had a violation.
+
+| ms | 3a251990 | c7610744 | Target |
+|---|---|---|---|
+| `healthy`: p50 / p99 | 375 / 552 | 354 / 530 | 350 / 500 |
+| `peak-day`: p50 / p99; maximum | 433 / 657; 1,231 | 384 / 572; **1,594** | p99 650 |
+| `peak-burst`: p50 / p99; maximum | 456 / 950; 1,878 | 437 / 855; 1,483 | p99 800 |
+| `peak-region-outage`: maximum; longest stall | 3,585; 4,573 | 2,112; 1,005 | 2,000 |
+| Its p99 from 2 s after the onset; during the return | 791; 802 | **836; 983** | 850 |
+| At the tip, after 20 s frozen | 12,384 | 12,309 | 20,000 after 35 s |
+| Slots that a backup decided, of 160 | 30 | **70** | |
+| `peak-overload`: goodput; other banks' p99; backlog cleared | Not run here | 457,875; 1,204; 24.5 s | 300,000; 1,000 |
+| `peak-uneven` | Not run | **178,351 a second, 1.8 million unfinished** | |
+
+**Better machines explain most of the change from the first table.** The old commit's `peak-burst` went from a p99 of 8,313 to 950 ms, and its return from 22.5 to 12.4 s, without a change of code. The new code adds 20 to 50 ms at the median,
+20 to 95 at the p99, and the onset of an outage. It did not speed up the return, and its p99 during an outage is worse, probably because the frozen region held the central leaders.
+
+| c7610744 | `healthy` | `peak-day` | `peak-burst` |
+|---|---|---|---|
+| **A request,** typical / slowest 1%, as a multiple of the limit | 1.12 / 1.09 | 1.21 / 1.18 | 1.38 / 1.76 |
+| **Phases** of the median slot: ms until half / 90% / the last of the machines had the proposal | 58 / 94 / 98 | 65 / 94 / 114 | 76 / 104 / 132 |
+| sent a prepare vote | 59 / 94 / 115 | 72 / 99 / 136 | 78 / 110 / 155 |
+| sent a commit vote | 117 / 128 / 140 | 131 / 140 / 159 | 146 / 154 / 185 |
+| the certificate | 177 / 194 / 202 | 193 / 206 / 231 | 206 / 223 / 253 |
+| executed the block | 181 / 196 / 216 | 200 / 214 / 313 | 223 / 243 / 371 |
+| The same in the slowest 1% of the slots | 220 / 231 / 318 | 229 / 243 / 987 | 385 / 405 / 890 |
+| **Usage.** Computing: cores of a validator, and its share | 0.21, 10% | 0.71, 18% | 0.94, 24% |
+| Sending: Mbit/s of the median and the highest machine | 32; 81 | 318; 891 | 406; 1,318 |
+| On disk | 2% | 9% | 15% |
+| **The last machines:** their stolen cores | 1.0 to 2.5 | 3.9, last in 40 of 80 slots | 2.3 to 3.0 |
+
+The median slot at 300,000 a second is only 29 ms later than at 15,000. What remains of the p50 is the seal, 91 and 104 ms before the slot at the peak, and of the p99 the machines whose hosts take their cores.
+
+**The loop is broken for a few slow machines, and not for a third.** In `peak-uneven` a changing 33 validators have a fifth of their cores, so every quorum needs all the others, including those with steal. Half of the prepare votes came 277 ms into the median slot,
+backups decided 59 of 76 slots, and there were 303,000 requests for batches, 192,000 refused batches and 1,149 failovers. Repeats stayed at 10% of the bytes and execution at 47 ms a block, so the index is no longer the cause.
+The mean wait for batches was 932 ms, with the median machine at 1.7 of six cores and 18% of its link. So batches are waited for, probably behind slow relays and refusals; that was not isolated (KB441).
+
+## What stands in the way
+
+1. Batches that pass through a slow validator, or that it refused: `peak-uneven`, and probably the p99 of `peak-burst`.
+2. A region's return slows everybody, and gave the outage's slowest transfer, 6 s after it.
+3. The seal's margin, which is a fifth of the p50 at the peak.
+4. The largest bank's backlog after an overload (KB413).
+
+The runs took 379 core-hours. About 27 of them were idle: a schedule was refused because its planner, the old binary, lacked a scenario, and that was noticed two minutes later.

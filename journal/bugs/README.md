@@ -13,6 +13,8 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Partly fixed | 6 to 9% of the goodput | Windows, and a [credit that follows the CPU](../mempool.md). Small banks still wait over 3 s |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Partly fixed | 400 MiB more memory with 32 MB blocks | Eight causes, each of which made a resend or a backlog expensive. The largest bank's backlog can still clear slowly |
+| [KB440](../observers.md) | An observer may not catch up at 300,000 transfers a second | Open | None recorded | The last change was not measured |
+| [KB441](../time-breakdown.md#the-third-run) | Goodput falls while a third of the validators are slow | Open | None recorded | Each link of the second run's loop has a remedy, which suffices for a few slow machines |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 
 ## Closed
