@@ -57,7 +57,7 @@ For 100 s, 20 banks offered 2,500 transfers a second. The agent sent 52 records 
 
 A second run after the last fix, of 80 s with another seed, also agreed: 53,856 payments, 146,732 refusals, 15 cycles and 90 tables. `checker/` passed, with `--no-quorum` for the two periods in which two validators ran.
 
-`verify` and `reconcile` refuse a saved JSON Lines file that an editor has given a byte order mark, and for all but receipts wrongly call it CSV. CRLF is accepted. This is not fixed.
+`verify` and `reconcile` refused a saved JSON Lines file that an editor had given a byte order mark, and for all but receipts wrongly called it CSV. The line reader now skips the mark. CRLF is accepted.
 `delmora load` counts `limit_exceeded` as unfinished, so its latency is infinite on a network whose caps bind.
 
 Observers behind a proxy that flipped bits or stalled, and with a source of another network, stored only the true chain, also from an empty disk and after kills during state sync.

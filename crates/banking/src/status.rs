@@ -13,6 +13,7 @@ use crate::network::Network;
 use crate::receipt_file::{LINE_PREFIX, read_receipt_rows};
 use crate::results::{ResultWriter, Summary};
 use crate::row_result::{IdQuery, RowResult, RowStatus, Subjects};
+use crate::text::{BYTE_ORDER_MARK, strip_byte_order_mark};
 
 /// Returns the rows of `path`, which is a transfer file or a receipts file, and may be a pipe.
 pub fn read_lookup_rows(
@@ -22,9 +23,10 @@ pub fn read_lookup_rows(
 ) -> Result<Vec<Row>> {
     let read_rows = || {
         let (mut file, mut prefix) = (File::open(path)?, Vec::new());
-        (file.by_ref().take(LINE_PREFIX.len() as u64)).read_to_end(&mut prefix)?;
+        let prefix_bytes = BYTE_ORDER_MARK.len() + LINE_PREFIX.len();
+        (file.by_ref().take(prefix_bytes as u64)).read_to_end(&mut prefix)?;
         let reader = prefix.as_slice().chain(file);
-        if prefix != LINE_PREFIX {
+        if !strip_byte_order_mark(&prefix).starts_with(LINE_PREFIX) {
             return Ok(TransferFile::read_from(reader, configuration, options)?.rows);
         }
         let rows = read_receipt_rows(reader)?;

@@ -1,8 +1,15 @@
-//! Line endings, and text in CSV cells.
+//! Byte order marks, line endings, and text in CSV cells.
 
 use std::borrow::Cow;
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
+/// Editors put it before UTF-8 text.
+pub(crate) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+pub(crate) fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes)
+}
 
 /// Converts to one line ending, so that line numbers and multi-line text do not depend on the platform.
 pub(crate) fn normalize_line_endings(text: Cow<'_, str>) -> Cow<'_, str> {

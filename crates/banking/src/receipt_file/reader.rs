@@ -11,6 +11,7 @@ use serde::de::IgnoredAny;
 use super::line::MAX_SHARED_BYTES;
 use crate::carried_proofs::MAX_CARRIED_BYTES;
 use crate::output::BUFFER_BYTES;
+use crate::text::strip_byte_order_mark;
 
 /// Base64 adds a third. A lone receipt with the signatures of 1,024 validators has under 400 kB.
 const MAX_LINE_BYTES: usize = 2 * MAX_SHARED_BYTES + MAX_CARRIED_BYTES;
@@ -49,6 +50,9 @@ pub(crate) fn iter_located_lines(
             "line {} exceeds the limit of {max_line_bytes} bytes",
             position.number
         );
+        if position == LinePosition::FIRST {
+            line.drain(..byte_count - strip_byte_order_mark(&line).len());
+        }
         Ok((byte_count > 0).then_some((position, line)))
     };
     std::iter::from_fn(move || read_line().transpose())

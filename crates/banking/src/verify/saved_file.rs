@@ -13,6 +13,7 @@ use crate::export::EMPTY_EXPORT;
 use crate::positions::POSITIONS_PROOF_OUTPUT;
 use crate::receipt_file::{LinePosition, iter_lines, iter_located_lines};
 use crate::statement::{EMPTY_STATEMENT, STATEMENT_OUTPUT};
+use crate::text::strip_byte_order_mark;
 
 /// Exceeds the size of an empty export or statement with any line ending.
 const PREFIX_BYTES: usize = 256;
@@ -50,13 +51,14 @@ impl SavedFile {
 
     /// Returns which function verifies this file.
     pub fn get_kind(&self) -> SavedFileKind {
-        let is_content = |line: &str| line.as_bytes().trim_ascii() == self.prefix.trim_ascii();
+        let prefix = strip_byte_order_mark(&self.prefix);
+        let is_content = |line: &str| line.as_bytes().trim_ascii() == prefix.trim_ascii();
         let is_whole = self.prefix.len() < PREFIX_BYTES;
         if is_whole && (is_content(EMPTY_EXPORT) || is_content(EMPTY_STATEMENT)) {
             SavedFileKind::Empty
-        } else if self.prefix.starts_with(STATEMENT_OUTPUT.prefix.as_bytes()) {
+        } else if prefix.starts_with(STATEMENT_OUTPUT.prefix.as_bytes()) {
             SavedFileKind::Statement
-        } else if (self.prefix).starts_with(POSITIONS_PROOF_OUTPUT.prefix.as_bytes()) {
+        } else if prefix.starts_with(POSITIONS_PROOF_OUTPUT.prefix.as_bytes()) {
             SavedFileKind::Positions
         } else {
             SavedFileKind::Export

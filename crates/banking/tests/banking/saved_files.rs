@@ -10,6 +10,7 @@ use delmora_banking::range::Range;
 use delmora_banking::receipt_file::read_receipt_rows;
 use delmora_banking::reconcile::{Comparison, reconcile_member};
 use delmora_banking::statement::{CSV_STATEMENT_OUTPUT, export_statement};
+use delmora_banking::status::read_lookup_rows;
 use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{
     SavedFileKind, StatementReport, confirm_outcomes_roots, verify_receipts, verify_statement,
@@ -43,14 +44,22 @@ fn write_file(content: impl AsRef<[u8]>) -> NamedTempFile {
 }
 
 fn verify_text(text: &str, verifier: &Arc<ProofVerifier>) -> anyhow::Result<()> {
-    let file = write_file(text);
+    verify_file(&write_file(text), text, verifier)
+}
+
+/// `text` selects the kind of `file`.
+fn verify_file(
+    file: &NamedTempFile,
+    text: &str,
+    verifier: &Arc<ProofVerifier>,
+) -> anyhow::Result<()> {
     let verifier = create_verifier(verifier.get_genesis());
     if text.starts_with("{\"start\"") {
-        verify_statement(&verifier, open_saved_file(&file), |_| Ok(Vec::new())).map(drop)
+        verify_statement(&verifier, open_saved_file(file), |_| Ok(Vec::new())).map(drop)
     } else if text.starts_with("{\"version\"") {
         verify_receipts(&verifier, file.path(), None).map(drop)
     } else {
-        audit_export(&verifier, &file, false).map(drop)
+        audit_export(&verifier, file, false).map(drop)
     }
 }
 
@@ -230,6 +239,28 @@ fn a_statement_reports_only_its_proved_period() {
             .unwrap()
             .covers_time_range()
     );
+}
+
+#[test]
+fn a_byte_order_mark_changes_no_result() {
+    for name in [
+        "v2/export.jsonl",
+        "receipts-v3/receipts.jsonl",
+        "statement-v1/statement.jsonl",
+    ] {
+        let (text, verifier) = load_sample(name);
+        let file = write_file(format!("\u{feff}{text}"));
+        let expected_kind = open_saved_file(&write_file(&text)).get_kind();
+        assert_eq!(open_saved_file(&file).get_kind(), expected_kind, "{name}");
+        verify_file(&file, &text, &verifier).unwrap();
+    }
+    let (text, verifier) = load_sample("receipts-v3/receipts.jsonl");
+    let (file, history) = (
+        write_file(format!("\u{feff}{text}")),
+        verifier.get_history(),
+    );
+    let rows = read_lookup_rows(file.path(), history.get_latest(), &get_default_options());
+    assert_eq!(rows.unwrap().len(), 5);
 }
 
 #[test]
