@@ -266,7 +266,18 @@ fn a_slow_validator_stays_near_the_tip_without_verifying_or_downloading_blocks()
 
 #[test]
 fn a_sync_request_that_later_ones_overtake_is_repeated_before_its_timeout() -> Verdict {
-    let mut scenario = Scenario::new_reference(1, 10);
+    // In about half of the schedules, the first request's own timeout comes first.
+    let mut overtaken_count = 0;
+    for seed in 1..=8 {
+        overtaken_count += count_overtaken_requests(seed)?;
+    }
+    assert!(overtaken_count > 0);
+    Ok(())
+}
+
+/// Holds the replies of a laggard's region during its download, which must still end within 2 s.
+fn count_overtaken_requests(seed: u64) -> Verdict<u64> {
+    let mut scenario = Scenario::new_reference(seed, 10);
     scenario.bank_load.as_mut().unwrap().transfers_per_second = 100.0;
     let laggard = ValidatorIndex(0);
     let neighbours = scenario.get_region_validators(0) - laggard.into();
@@ -284,6 +295,7 @@ fn a_sync_request_that_later_ones_overtake_is_repeated_before_its_timeout() -> V
         effect: LinkEffect::HoldFromSelected(Selector::new(&[MessageClass::Data])),
     })?;
     simulation.wait_for_catch_up(laggard.into(), 2_000)?;
-    assert!(simulation.get_own_event_count(laggard, Event::SyncRequestOvertaken) > Some(0));
-    Ok(())
+    Ok(simulation
+        .get_own_event_count(laggard, Event::SyncRequestOvertaken)
+        .unwrap())
 }
