@@ -10,7 +10,30 @@
 | 400 | 452 | 618 | 700 | All 65 | 433,000 | 0.16 | 605 s, 5.8 GB |
 
 Messages grow linearly only because 200 banks leave at most 200 origins with a batch. With a bank on every validator, batch deliveries grow with the square.
-These are the mild costs: real machines matched a factor of 3 and 300 Mbit/s. Not run at these sizes: faults, a key generation, and processes.
+These are the mild costs: real machines matched a factor of 3 and 300 Mbit/s.
+
+With the failure detector and unverified proposals, one run each of 3 to 5 s. Regions are not ranked at these sizes, since `f` exceeds the window. In ms:
+
+| Run | 200 | 400 |
+|---|---|---|
+| `healthy`: p50/p99 | 390/561 | 448/608 |
+| The same once the simulator kept the order of recipients, and a region's collectors wrote from opposite ends | 389/559 | 435/594 |
+| `region-outage`: settled p99; maximum | 699; 856 | Not run |
+| `reconfiguration --rate 1500`, 28 s with a key generation: p99; stall | 746; 554 | 4,611; 16,535: [KB451](bugs/kb451-change-of-400-validators.md) |
+
+The proposal leaves about 20 ms late at 200 and 45 at 400. Twice as many shared relays halved the standbys' forwards at 200 and gained no time, and direct copies from 1 kB on gained 3 ms. Both were dropped.
+
+## Processes
+
+200 validators on 16 shared cores, with slots of 2 s so that they fit: `delmora bench` at 300 transfers a second for 90 s, with a window of 4 and four validators replaced at 2 s. No promise was violated.
+The validators used 13.4 cores and at most 104 MB each, so the machine was saturated and the latency, 2.5 s at the median, says nothing about the target.
+The new set was in force after 82 s. Just before that the chain stalled for 14.8 s, probably while all 200 computed the new key in one block's execution; that would be about 1 s of each validator's CPU.
+A first run of 60 s ended before its change was in force, which the bench reports as a violation. Its logs show the change 35 s later. 400 processes were not run: they need about 45 GB.
+
+## Signatures in certificates
+
+A validator checks about 168 signatures of certificates and 110 envelopes a slot, which is 1.5 ms with AVX-512 and 6 ms without (calculated). None was removed.
+The prepare certificate justifies a commit vote, the commit certificate is the finality, and a relay must check an envelope before it forwards a batch. Only aggregate signatures, step 3 below, shrink them.
 
 ## The plan for 1,000
 
