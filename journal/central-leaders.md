@@ -52,7 +52,7 @@ Suspensions double, so attacks cover at most 1% of the slots. One faulty validat
 | `--even-leaders` | 1,020 | 619 | 800 |
 | `--late-attack`, against central leaders | 1,677 | 611 | 1,062 |
 
-Failing leaders are exposed sooner than before, since each central one leads within 34 slots: `unavailable-block,abstainer,premature-timeouts --placement regional --late-attack` has a settled p99 of 1,205 ms at 100 validators.
+At 100 validators the same attack has a maximum of 3,179 ms, and a p99 of 580 from 10 s on. Failing leaders are exposed sooner than before, since each central one leads within 34 slots: `unavailable-block,abstainer,premature-timeouts --placement regional --late-attack` has a settled p99 of 1,205 ms at 100 validators.
 
 ## What it costs
 
@@ -61,7 +61,9 @@ A freeze of us-east now hits the slot in flight in three onsets of four, instead
 | | Even leaders, earlier runs | Central leaders |
 |---|---|---|
 | `max-faults --duration-s 4`, seeds 1, 2, 3 and 7: maximum | 950; 1,150; 1,134; 1,375 | 1,096; 1,281; 1,230; 1,253 |
-| `region-outage`, seed 1: stall | 386 | 646 |
+| `region-outage`, seed 1: stall | 386 | 632 |
+| `max-faults` over 20 s, seed 1, on the same code: p99; maximum | 768; 1,080 | 843; 1,092 |
+| `healthy` over 10 s with the default costs, on the same code: p50; p99 | 363; 533 | 332; 497 |
 
 A slot whose leader has just frozen waits for its deadline, a round of timeouts and a backup's three hops without us-east. So the stall of 500 ms is met only by an onset that misses the leader.
 Backups are not ranked: L5 needs `f + 1` proposers, so a quarter of the slots would still have a leader in eu-west, and those set the p99.
