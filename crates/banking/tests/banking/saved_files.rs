@@ -250,7 +250,7 @@ fn a_byte_order_mark_changes_no_result() {
     ] {
         let (text, verifier) = load_sample(name);
         let file = write_file(format!("\u{feff}{text}"));
-        let expected_kind = open_saved_file(&write_file(&text)).get_kind();
+        let expected_kind = open_saved_file(write_file(&text)).get_kind();
         assert_eq!(open_saved_file(&file).get_kind(), expected_kind, "{name}");
         verify_file(&file, &text, &verifier).unwrap();
     }
