@@ -9,6 +9,7 @@ import json
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, Self
 
@@ -29,7 +30,8 @@ def list_event_files(directory: Path) -> list[Path]:
 def read_events(directory: Path) -> Iterator[Json]:
     for path in list_event_files(directory):
         with path.open("rb") as file:
-            yield from (json.loads(line) for line in file if line.endswith(b"\n"))
+            # If the file is growing, the next read would return the rest of an unterminated line.
+            yield from map(json.loads, takewhile(lambda line: line.endswith(b"\n"), file))
 
 
 def read_block_bytes(directory: Path, event: Json) -> bytes:
