@@ -45,7 +45,9 @@ With C, the p99 of each 5 s was 579 to 645 ms, except for the last 5 s of two ru
 | A, and B at 6 ms | 12.7 | 386 / 557 | | |
 | A to E | 11.1 | 421 / 590 | 15.2; 16.9 | 449 / 627; 454 / 636 |
 
-These are one or two runs each, not three alternations. **The targets of 9 and 13 cores are missed, and so is the p99 with single signatures.**
+Commit 5fa160c4 with bundles, for 20 s on the idle machine, took **more**: 14.2, 13.8 and 12.8 cores, at 427 / 604, 422 / 593 and 415 / 590 ms. The difference was not traced.
+
+The table has one or two runs each, not three alternations. **The targets of 9 and 13 cores are missed, and so is the p99 with single signatures.**
 
 With 48 validators on 16 cores, and the ledger thread's CPU time as the control, `network` and `consensus` took 6.0 times that before, 5.0 with A, 4.2 to 4.6 with B at 6 ms and 4.2 at 12 ms, in one to two runs each.
 B at 6 and 12 ms added about 10 and 20 ms to the median. D took the API from 1.07 to 0.94 times the control, and D with E about 3% off the whole, in two pairs.
