@@ -41,4 +41,12 @@ Entries were ordered by slot. An import can name a lower slot than a dead entry 
 
 ## Measurements
 
-`docs/transfer-index.md` has them: 32 million entries take 29 s and 285 MiB without a network. One entry a record costs 120 bytes and 4 times the time of a dense log.
+`cargo bench -p delmora-storage --bench storage --profile test -- state-sync ARGUMENTS` restores the permanent log and the index of an empty ledger, on three cores of that machine. It includes the memory of the download, but no network: at 1 Gbit/s, a full quota takes 13 s on the wire. One run each:
+
+| Arguments | Received | Until it executes | Peak memory until then | Disk |
+|---|---|---|---|---|
+| None: 32 million entries, 3,750 a slot | 1,664 MB | 29 s | 285 MiB | 3.2 GB |
+| `--entries 1000000` | 52 MB | 1.6 s | 134 MiB | 99 MB |
+| `--entries 1000000 --entries-per-slot 1` | 120 MB | 6.7 s | 111 MiB | 167 MB |
+
+One entry a record costs 120 bytes and 4 times the time of a dense log.

@@ -70,6 +70,24 @@ Limiting root merges to a third of an expiring index cut the peak disk use of a 
 - Without those benchmarks, the p99 with a read for each id was 560 ms at 15,000 a second, against 535 and 554 with empty indexes. At 3,750 a second, alternating: 531, 520, 545 against 521, 537, 525.
 - The model test found a wrong answer: history ordered entries by their stored bytes, which start with the hash, and adopted tables have another hash key.
 
+## Measurements
+
+```sh
+cargo bench -p delmora-storage --bench index -- steady-state --ids 100000000 --windows 1.2 --memory-limit-mib 1024
+```
+
+The benchmark prefills a window, runs at full speed and then in real time, and checks every answer. Figures are per transfer and for the index alone, with `--filter-memory-bytes 402653184`.
+Each row is one run on ext4, on a busy 32-core AMD EPYC virtual machine.
+
+| Ids | Reads | Written bytes | CPU at 15,000 / 38,000 a second, µs | Peak memory, MB | Peak disk, GB |
+|---|---|---|---|---|---|
+| 10 million | 0.011 | 144 | 2.9 / 2.7 | 78 | 0.84 |
+| 100 million | 0.030 | 260 | 4.4 / 4.2 | 294 | 8.2 |
+| 1.3 billion, `--windows 0.001`: no shard merge | 0.95 | | 10.8 / 10.2 | 439 | 59.9 |
+| 1.3 billion, `--scale-divisor 20 --windows 0.8` | 1.05 | 360 | | | 20 × 3.7 |
+
+With `--time-ordered` a transfer costs 0.001 reads. `load --ids 100000000` loads 3.0 million entries a second on two cores, and writes 71 bytes for each; at 3.9 billion ids it writes 209.
+
 # The first index
 
 Every validator inserts and looks up 15,000 keys a second. Its whole CPU budget is 8.7 microseconds a transfer, of which the signature takes about 3.

@@ -2,8 +2,11 @@
 //!
 //! A *node* is a validator or a client location, identified by an index. Each destination has a
 //! listener, and the dialing node is identified by its source address ([`get_source_ip`]).
-//! [`LinkProxy`] changes the conditions between nodes at run time. `docs/network.md` describes
-//! the model and its limits.
+//! [`LinkProxy`] changes the conditions between nodes at run time.
+//!
+//! The proxy starts one worker for each 2,500 connections, and terminates TCP. It models neither
+//! congestion control nor retransmission backoff after a cut, and it limits each direction of a
+//! connection to 4 MiB in flight.
 
 mod bandwidth;
 mod conditions;

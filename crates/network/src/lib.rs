@@ -2,7 +2,7 @@
 //!
 //! Each pair of validators shares one TCP connection per [`Lane`]. One thread
 //! performs all socket I/O. A link is reliable and FIFO while it is up, and every possible loss
-//! is followed by [`Event::Reset`] (R5). `docs/network.md` lists the limits and timeouts.
+//! is followed by [`Event::Reset`] (R5). `docs/network.md` specifies the frames.
 
 mod adaptive_timeout;
 mod budgets;

@@ -1,5 +1,6 @@
 //! CPU time and link capacity of a validator, in microseconds of one AMD EPYC core with AVX-512.
-//! `docs/simulator.md` lists which costs are measured and which are estimated.
+//! The costs of signatures and coins are measured. The others are estimated from the CPU time of
+//! a real validator's threads.
 
 use std::ops::Range;
 use std::sync::Arc;

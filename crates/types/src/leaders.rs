@@ -194,6 +194,11 @@ impl LeaderSchedule {
         self.slots.push(SlotLeaders(leaders));
     }
 
+    /// Returns the leaders of `slot`. Each view takes the first in rank among its candidates.
+    ///
+    /// Candidates exclude the regions of the preceding leaders, latest first: for view 0 those of the
+    /// preceding slots' first leaders, and for a backup those of the slot's earlier leaders. View 0 also
+    /// excludes the first leaders of the last `f` slots. With `region_ranks`, it takes the best region instead.
     fn draw_leaders(
         &self,
         configuration: &Configuration,

@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/monitoring.md` has the alerts on them.
+//! Prometheus metrics. `deploy/prometheus-alerts.yml` has the alerts on them.
 
 mod disk_space;
 mod encoding;

@@ -34,7 +34,11 @@ fn format_link_fault(fault: &ScheduledFault) -> Vec<String> {
 }
 
 impl Scenario {
-    /// Returns the output of `delmora testbed plan`, which `docs/testbed.md` specifies.
+    /// Returns the output of `delmora testbed plan`: one line for each name and value.
+    ///
+    /// A fault of links adds `drop START END SENDERS RECEIVERS` or `external START END EFFECT`, and
+    /// then `outage` or `impairment` with `START END VALIDATORS`. Times are milliseconds after the
+    /// load's start, an `END` of `-` is none, and `all` includes the banks.
     pub fn format_plan(&self) -> Result<String> {
         let schedule = self.build_fault_schedule()?;
         let mut lines = vec![

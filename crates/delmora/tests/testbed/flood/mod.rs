@@ -24,8 +24,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a message occupies of the receive window beyond its payload.
 const WINDOW_OVERHEAD_BYTES: f64 = 128.0;
 
-/// Returns the bytes per second of `lane`, its charge for each message and its receive window, as in
-/// `docs/network.md`.
+/// Returns the bytes per second of `lane`, its charge for each message and its receive window (D8).
 fn get_lane_limits(lane: Lane) -> [f64; 3] {
     let limits = match lane {
         Lane::Consensus => [1 << 20, 512, 256 << 10],
