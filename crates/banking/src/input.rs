@@ -29,15 +29,12 @@ pub use self::date::compute_expiry_ms;
 pub(crate) use self::date::compute_horizon_ms;
 pub use self::options::InputOptions;
 pub(crate) use self::row::iter_row_keys;
-pub use self::row::{Row, Rows, TransferFile};
+pub use self::row::{Row, Rows, SpooledFile, TransferFile};
 use crate::error::InvalidInput;
 use crate::spool::Spool;
 use crate::text::{normalize_line_endings, normalize_line_endings_in_place};
 
 const MAX_FILE_BYTES: u64 = 2 << 30;
-
-/// A file whose rows need little memory.
-pub type SpooledFile = TransferFile<Spool<Row>>;
 
 impl<R: Rows> TransferFile<R> {
     /// Refuses a file with a row that has no date, and so cannot be submitted.

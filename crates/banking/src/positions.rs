@@ -12,16 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::anchors::AnchorSource;
 use crate::carried_proofs::{LineEncoder, parse_line};
-use crate::output::OutputKind;
 use crate::settlement::describe_cycle;
 use crate::totals::Positions;
 use crate::verify::SavedFile;
-
-/// The JSON Lines file of [`CyclePositions::write_proof`].
-pub const POSITIONS_PROOF_OUTPUT: OutputKind = OutputKind {
-    prefix: "{\"positions_version\":",
-    is_evidence: true,
-};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

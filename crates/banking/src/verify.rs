@@ -27,7 +27,7 @@ pub use self::live::{
 pub use self::receipts::{ReceiptReport, confirm_receipts, verify_receipts};
 use self::replay::Replay;
 pub use self::replay::ReplayMode;
-pub use self::saved_file::{SavedFile, SavedFileKind};
+pub use self::saved_file::{POSITIONS_PROOF_OUTPUT, SavedFile, SavedFileKind};
 pub use self::source::ChainSource;
 pub(crate) use self::source::{Archive, Storage};
 pub use self::statement::{PaymentStatus, StatementReport, verify_statement};

@@ -1,6 +1,7 @@
 //! The task that runs the [`Failover`] state machine over HTTP.
 
 mod expiries;
+mod expiry_state;
 mod inbox;
 
 use std::collections::{HashMap, HashSet};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use self::expiries::Expiries;
+use self::expiry_state::Expiries;
 use self::inbox::create_inbox;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;

@@ -7,10 +7,11 @@ use uuid::Uuid;
 
 use crate::details::DetailsError;
 use crate::directory::Directory;
-use crate::gateway::{Gateway, MAX_INLINE_ITEM_COUNT, map_items, run_work};
+use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::statement_reader::{Page, StatementEntry};
 use crate::statuses::build_settlement;
+use crate::work::{MAX_INLINE_ITEM_COUNT, map_items, run_work};
 
 /// The limit of `Othr/Id`.
 const MAX_ACCOUNT_LENGTH: usize = 34;

@@ -11,7 +11,6 @@ use delmora_types::directory::DecryptionKey;
 use delmora_types::{MemberId, MemberKey, SigningKey, TransferBody};
 use jiff::civil::Date;
 use parking_lot::RwLock;
-use rayon::prelude::*;
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 use tokio::time::Instant;
 
@@ -19,6 +18,7 @@ use crate::config::GatewayConfig;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
 use crate::statement_reader::StatementReader;
+use crate::work::map_items;
 
 /// Less than the time between a key's proof and its first use.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -26,9 +26,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_OPEN_BYTES: usize = 256_000_000;
 /// Each holds a stream of a validator, and up to 10,000 entries.
 const MAX_READER_COUNT: usize = 64;
-
-/// More transactions than this take over a millisecond.
-pub(crate) const MAX_INLINE_ITEM_COUNT: usize = 16;
 
 /// One member's gateway.
 pub struct Gateway {
@@ -47,25 +44,6 @@ pub struct Gateway {
     directory: RwLock<Arc<Directory>>,
     /// The start and the result of the last request for later configurations.
     last_refresh: Mutex<Option<(Instant, Result<(), delmora_client::Error>)>>,
-}
-
-/// Runs `work` where it delays no other request if `is_large`.
-pub(crate) fn run_work<T>(is_large: bool, work: impl FnOnce() -> T) -> T {
-    match is_large {
-        true => tokio::task::block_in_place(work),
-        false => work(),
-    }
-}
-
-/// Maps `items` in order, on all cores if they are many.
-pub(crate) fn map_items<T: Send, R: Send>(
-    items: Vec<T>,
-    map_item: impl Fn(T) -> R + Send + Sync,
-) -> Vec<R> {
-    match items.len() > MAX_INLINE_ITEM_COUNT {
-        true => run_work(true, || items.into_par_iter().map(map_item).collect()),
-        false => items.into_iter().map(map_item).collect(),
-    }
 }
 
 impl Gateway {

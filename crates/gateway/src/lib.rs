@@ -21,6 +21,7 @@ mod source;
 mod statement_reader;
 mod status_requests;
 mod statuses;
+mod work;
 
 pub use check::check_message;
 pub use config::GatewayConfig;

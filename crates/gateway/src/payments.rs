@@ -20,7 +20,7 @@ use uuid::Uuid;
 
 use crate::details::DetailsError;
 use crate::directory::Directory;
-use crate::gateway::{Gateway, MAX_INLINE_ITEM_COUNT, run_work};
+use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::instruction::{check_ids, convert_date, list_instructions, resolve_creditor};
 use crate::source::MessageSource;
@@ -28,6 +28,7 @@ use crate::statuses::{
     report_cancelled, report_expired, report_limit_exceeded, report_other_use, report_pending,
     report_settled,
 };
+use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The first payment of a settlement date waits at least this long for its marker, whatever its `timeout_ms`.

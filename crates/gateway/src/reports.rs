@@ -12,9 +12,10 @@ use jiff::Timestamp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use crate::gateway::{Gateway, map_items};
+use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::statement_reader::{Page, PageRequest, StatementEntry};
+use crate::work::map_items;
 
 const PAGE_ENTRY_COUNT: usize = 1_000;
 /// A reader that takes no part of a statement for this long loses it.

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout};
 
-use crate::gateway::{Gateway, run_work};
+use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::id_kinds::get_today;
 use crate::instruction::derive_id;
@@ -25,6 +25,7 @@ use crate::json::StatusJson;
 use crate::payments::Operation;
 use crate::source::MessageSource;
 use crate::statement_reader::{Page, PageRequest};
+use crate::work::run_work;
 
 const MAX_BODY_BYTES: usize = 32_000_000;
 /// What a request costs beyond its body, against the limit on open bytes.

@@ -5,9 +5,9 @@ use delmora_types::MemberId;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::directory::format_number_id;
-use crate::gateway::run_work;
 use crate::http_error::HttpError;
 use crate::json::parse_payment;
+use crate::work::run_work;
 
 const LARGE_BODY_BYTES: usize = 64_000;
 

@@ -11,7 +11,7 @@ use delmora_types::{MemberId, Slot, StatementHead, TransferBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::gateway::run_work;
+use crate::work::run_work;
 
 const MAX_CACHED_BYTES: usize = 256_000_000;
 /// Old slots come in parts of 64 or more. The end of a larger part must not evict its start, which is read first.

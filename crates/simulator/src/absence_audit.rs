@@ -14,15 +14,6 @@ use crate::{Simulation, Verdict};
 
 const CLAIMS_PER_STEP: usize = 16;
 
-/// The progress of one node's audit.
-#[derive(Default)]
-pub(crate) struct AbsenceAudit {
-    /// The lost tables and the missing history slots at the last complete audit. `None` after a
-    /// start, and while the index refuses lookups.
-    audited_gaps: Option<(u64, u64)>,
-    next_index: usize,
-}
-
 /// Each of `applied` is a transfer's claim with the slot that applied it.
 fn check_claims(
     node: NodeIndex,

@@ -11,9 +11,8 @@ use delmora_storage::{
 use delmora_types::{CoinPublicKey, Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 
-use crate::queue::NodeIndex;
+use crate::Store;
 use crate::scenario::Scenario;
-use crate::{Simulation, Store};
 
 pub(crate) struct Disk {
     pub file_system: MemoryFileSystem,
@@ -29,7 +28,7 @@ pub(crate) struct Disk {
     /// The set for which the model's blocks are being read (G5), and the next slot of that pass.
     pub model_verification: Option<(CoinPublicKey, Slot)>,
     /// When the outage of [`Simulation::start_read_outage`] ends.
-    read_outage_end_ms: Option<u64>,
+    pub read_outage_end_ms: Option<u64>,
 }
 
 /// What the synced WAL is obliged to keep, each item with its highest `retain_through`. The real
@@ -206,28 +205,5 @@ impl Disk {
     pub fn has_certified_block(&self, slot: Slot, block_hash: &Hash) -> bool {
         self.has_block(slot, block_hash)
             && (slot <= self.archive_synced || self.wal_contents.certified_slots.contains(&slot))
-    }
-}
-
-impl Simulation {
-    /// Makes reads of `store` fail like bad sectors for `duration_ms`, while writes succeed. A start
-    /// of `validator` ends an outage of its own disk, because a real one would wait for that.
-    pub fn start_read_outage(&mut self, validator: ValidatorIndex, store: Store, duration_ms: u64) {
-        self.trace(format_args!("v{validator} cannot read {store:?}"));
-        self.summary.count_injection("read_outage");
-        let node = &mut self.nodes[validator.to_usize()];
-        node.disk.read_outage_end_ms = Some(self.queue.now_ms + duration_ms);
-        match store {
-            Store::ColdStore => node.cold_disk.set_read_outage(Some("")),
-            _ => node.disk.file_system.set_read_outage(Some(store.into())),
-        }
-    }
-
-    pub(crate) fn end_expired_read_outage(&mut self, node: NodeIndex) {
-        let node = &mut self.nodes[node];
-        if (node.disk.read_outage_end_ms).is_none_or(|end_ms| end_ms <= self.queue.now_ms) {
-            node.cold_disk.set_read_outage(None);
-            node.disk.file_system.set_read_outage(None);
-        }
     }
 }

@@ -196,4 +196,25 @@ impl Simulation {
         self.nodes[node].has_skipped_blocks = false;
         Ok(())
     }
+
+    /// Makes reads of `store` fail like bad sectors for `duration_ms`, while writes succeed. A start
+    /// of `validator` ends an outage of its own disk, because a real one would wait for that.
+    pub fn start_read_outage(&mut self, validator: ValidatorIndex, store: Store, duration_ms: u64) {
+        self.trace(format_args!("v{validator} cannot read {store:?}"));
+        self.summary.count_injection("read_outage");
+        let node = &mut self.nodes[validator.to_usize()];
+        node.disk.read_outage_end_ms = Some(self.queue.now_ms + duration_ms);
+        match store {
+            Store::ColdStore => node.cold_disk.set_read_outage(Some("")),
+            _ => node.disk.file_system.set_read_outage(Some(store.into())),
+        }
+    }
+
+    pub(crate) fn end_expired_read_outage(&mut self, node: NodeIndex) {
+        let node = &mut self.nodes[node];
+        if (node.disk.read_outage_end_ms).is_none_or(|end_ms| end_ms <= self.queue.now_ms) {
+            node.cold_disk.set_read_outage(None);
+            node.disk.file_system.set_read_outage(None);
+        }
+    }
 }

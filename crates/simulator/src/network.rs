@@ -8,12 +8,12 @@ use delmora_core::{Input, Message};
 use delmora_types::ValidatorIndex;
 use rand::Rng;
 
-use crate::benchmark::TrafficClass;
 use crate::cost;
 use crate::links::LinkState;
 use crate::node::Arrival;
 use crate::packet::Packet;
 use crate::queue::{NodeIndex, Task};
+use crate::selector::TrafficClass;
 use crate::trace::describe_message;
 use crate::{Fault, LinkEffect, Simulation, ValidatorSet};
 

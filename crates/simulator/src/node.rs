@@ -13,11 +13,19 @@ use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Checkpoint, Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
-use crate::absence_audit::AbsenceAudit;
 use crate::byzantine::Behavior;
 use crate::cost::Processor;
 use crate::disk::Disk;
 use crate::packet::Packet;
+
+/// The progress of one node's [`crate::absence_audit`].
+#[derive(Default)]
+pub(crate) struct AbsenceAudit {
+    /// The lost tables and the missing history slots at the last complete audit. `None` after a
+    /// start, and while the index refuses lookups.
+    pub audited_gaps: Option<(u64, u64)>,
+    pub next_index: usize,
+}
 
 pub(crate) struct Node {
     pub validator: ValidatorIndex,

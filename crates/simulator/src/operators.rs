@@ -1,6 +1,6 @@
 //! Operators: they approve and submit changes, and act on validators that have retired (G1-G5).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use delmora_core::{Input, Message, Retirement};
@@ -13,84 +13,13 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::liveness::PROGRESS_TIMEOUT_MS;
+use crate::operator_plan::{PlannedChange, RetiredBehavior};
 use crate::queue::NodeIndex;
 use crate::random::sample_choice;
 use crate::violation::require;
-use crate::{Crash, Fault, Misbehavior, Simulation, ValidatorSet, Verdict};
-
-/// Any number of retired validators may do these. Forging the history of their own slots is outside
-/// the fault model.
-const RETIRED_MISBEHAVIORS: [Misbehavior; 5] = [
-    Misbehavior::FalseStatus,
-    Misbehavior::FalseRejoinAnswer,
-    Misbehavior::SilentHistory,
-    Misbehavior::Flooder,
-    Misbehavior::Garbler,
-];
+use crate::{Crash, Fault, Simulation, ValidatorSet, Verdict};
 
 const MAX_SLOTS_PER_CHANGE: u64 = 600;
-
-/// A change whose operations are chosen once the one before it is executed.
-#[derive(Clone, Copy, Debug, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum PlannedChange {
-    ReplaceMemberKey(MemberId),
-    ToggleSuspension(MemberId),
-    SetMaxBlockBytes(u64),
-    RaiseProtocolVersion,
-    /// Sets the default limits. It waits until protocol version 4 is in force.
-    SetIdLimits {
-        quota: u64,
-        import_allowance: u64,
-    },
-    MoveValidator,
-    /// Prefers leaders in the first two regions.
-    SetLeaderRegions,
-    /// Adds the next unused validators, and removes random ones.
-    ReplaceValidators {
-        added_count: usize,
-        removed_count: usize,
-    },
-    /// Replaces every validator, and requires a fault margin of the new set.
-    ReplaceAllWithMargin(u32),
-    /// Removes random validators, until the set just tolerates the scenario's faults.
-    ShrinkValidators,
-    RemoveValidator(ValidatorIndex),
-    /// It is abandoned if the key generation ends first.
-    CancelValidatorChange,
-}
-
-/// What becomes of a validator once it reports that it may be stopped. Unless it keeps running,
-/// the joining validators are the bootstrap peers of all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RetiredBehavior {
-    KeepRunning,
-
-    Stop,
-    Misbehave(Misbehavior),
-}
-
-impl RetiredBehavior {
-    pub(crate) fn sample_variant(random: &mut impl Rng) -> Self {
-        let misbehavior = Self::Misbehave(sample_choice(random, &RETIRED_MISBEHAVIORS));
-        sample_choice(
-            random,
-            &[Self::KeepRunning, Self::Stop, misbehavior, misbehavior],
-        )
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Operators {
-    /// Each with its earliest time.
-    plan: VecDeque<(u64, PlannedChange)>,
-    approved: Option<Change>,
-    added_count: usize,
-    /// The validators that have reported that they may be stopped.
-    pub retired: ValidatorSet,
-    pub trusted_configuration: Option<TrustedConfiguration>,
-    pub has_bootstrap_peers: bool,
-}
 
 impl Simulation {
     /// Has operators submit `change` after `delay_ms` and after the earlier ones, until it is executed.

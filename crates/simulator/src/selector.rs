@@ -3,8 +3,9 @@
 use std::ops::RangeInclusive;
 
 use delmora_core::Message;
-use delmora_core::message::VoteKind;
+use delmora_core::message::{Route, VoteKind};
 use delmora_types::{Slot, View};
+use strum::{EnumCount, VariantArray};
 
 /// The role of a message. Statuses, watermarks and rejoin messages have none: R6 relies on a
 /// watermark arriving before the votes behind it, so no fault may drop only the watermark.
@@ -86,5 +87,26 @@ impl Selector {
             && (message.get_slot_and_view()).is_none_or(|(slot, view)| {
                 self.slots.contains(&slot.0) && self.views.contains(&view.0)
             })
+    }
+}
+
+/// What the bytes of a message are for.
+#[derive(Clone, Copy, EnumCount, VariantArray, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum TrafficClass {
+    Push,
+    Reply,
+    Sync,
+    Other,
+}
+
+impl TrafficClass {
+    pub fn classify_message(message: &Message) -> Self {
+        match message {
+            Message::BatchOffer(offer) if !matches!(offer.route, Route::Reply) => Self::Push,
+            Message::BatchOffer(_) | Message::Batch(_) => Self::Reply,
+            Message::SyncReply(_) => Self::Sync,
+            _ => Self::Other,
+        }
     }
 }

@@ -12,15 +12,16 @@ use strum::EnumCount;
 
 use crate::adversary::Adversary;
 use crate::banks::{BankTask, Banks};
-use crate::benchmark::{StageTimes, TrafficClass};
+use crate::benchmark::StageTimes;
 use crate::chain::Chain;
 use crate::cost::{Meter, Processor};
 use crate::crypto::Keyring;
 use crate::disk::Disk;
 use crate::links::Network;
 use crate::node::{Node, Process};
-use crate::operators::Operators;
+use crate::operator_plan::Operators;
 use crate::queue::{Queue, Task};
+use crate::selector::TrafficClass;
 use crate::signing_history::SigningHistory;
 use crate::submissions::Workload;
 use crate::summary::SyncTraffic;

@@ -12,8 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 pub use self::id_range::IdRange;
-use crate::bundle::SignatureReader;
-use crate::bundle::{self, Membership, RunHead};
+use crate::bundle::{self, RunHead};
+use crate::bundle::{Membership, SignatureReader};
 use crate::error::ensure;
 use crate::merkle::{MerkleTree, TreeKind, write_transfer_leaf};
 use crate::multiproof::PartialTree;

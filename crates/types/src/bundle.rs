@@ -3,33 +3,19 @@
 //! Any subset of a bundle is encoded as a *run*: the signature, a multiproof and the bodies. A
 //! bundled [`Transfer`] is a run of one body, so it is stored and retried like any other.
 
+mod header;
 mod run;
+mod run_head;
 mod signing;
 
-use std::sync::OnceLock;
-
-pub(crate) use self::run::{Run, RunHead, check_roots, encode_transfers, is_run};
+pub use self::header::BundleHeader;
+use self::header::{build_bundle_message, build_tree, check_transfer_count};
+pub(crate) use self::header::{build_bundle_tag, check_single_signature};
+pub(crate) use self::run::{Run, check_roots, encode_transfers};
+pub(crate) use self::run_head::{Membership, RunHead, is_run};
 use crate::error::ensure;
-use crate::merkle::TreeKind;
-use crate::multiproof::{PartialTree, iter_sibling_heights};
-use crate::{
-    Error, Hash, Result, SecretKey, Signature, Transfer, TransferBody, TransferRef,
-    build_signed_message,
-};
-
-const BUNDLE_DOMAIN: &str = "delmora/v2/bundle";
-const BUNDLE_ID_DOMAIN: &str = "delmora/v2/bundle-id";
-/// Ends a bundle tag. No valid Ed25519 signature ends with it, because `s` must be reduced.
-const TAG_SUFFIX: [u8; 31] = [0xFF; 31];
-
-/// Returns the 64 bytes that replace a bundled transfer's signature in its batch leaf.
-#[inline]
-pub(crate) fn build_bundle_tag(bundle_id: &Hash, index: u8) -> Signature {
-    let mut tag = [index; 64];
-    tag[..32].copy_from_slice(&bundle_id.0);
-    tag[33..].copy_from_slice(&TAG_SUFFIX);
-    Signature(tag)
-}
+use crate::multiproof::PartialTree;
+use crate::{Hash, Result, SecretKey, Signature, Transfer, TransferBody, TransferRef};
 
 /// Yields [`TransferRef::get_signature`], and hashes a bundle's id once for the transfers of one run.
 #[derive(Default)]
@@ -49,77 +35,6 @@ impl<'a> SignatureReader<'a> {
     }
 }
 
-/// Refuses a bundle tag as a transfer's own signature, which would give a batch a second encoding.
-#[inline]
-pub(crate) fn check_single_signature(signature: &[u8]) -> Result<()> {
-    ensure!(
-        !signature.ends_with(&TAG_SUFFIX),
-        "signature",
-        "it is a bundle tag, which is valid only together with its bundle"
-    );
-    Ok(())
-}
-
-fn check_transfer_count(transfer_count: usize) -> Result<()> {
-    let limit = UnsignedBundle::MAX_TRANSFERS;
-    ensure!(
-        (1..=limit).contains(&transfer_count),
-        "bundle",
-        "transfer_count {transfer_count} is outside 1..={limit}"
-    );
-    Ok(())
-}
-
-/// See [`PartialTree::from_multiproof`]. A leaf is the untagged hash of a body. It cannot pass for
-/// an inner node, because the signed `transfer_count` fixes the depth of every leaf.
-fn build_tree(
-    transfer_count: u8,
-    leaves: impl IntoIterator<Item = (u8, Hash)>,
-    hashes: &[[u8; 32]],
-) -> Result<PartialTree> {
-    let leaves = leaves.into_iter().map(|(index, hash)| (index.into(), hash));
-    PartialTree::from_multiproof(TreeKind::Bundle, transfer_count.into(), leaves, hashes)
-        .map_err(|reason| Error::reject_field("bundle", reason))
-}
-
-fn build_bundle_message(network_id: &Hash, root: &Hash, transfer_count: u8) -> Vec<u8> {
-    build_signed_message(BUNDLE_DOMAIN, &[&network_id.0, &root.0, &[transfer_count]])
-}
-
-/// What all transfers of one bundle share. The signature is not necessarily valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BundleHeader {
-    /// The Merkle root of the bodies.
-    pub root: Hash,
-    /// The number of bodies, which fixes the shape of the tree.
-    pub transfer_count: u8,
-    /// The debtor's signature.
-    pub signature: Signature,
-}
-
-impl BundleHeader {
-    /// Returns the bytes that the signature covers.
-    pub fn build_signed_message(&self, network_id: &Hash) -> Vec<u8> {
-        build_bundle_message(network_id, &self.root, self.transfer_count)
-    }
-
-    pub(crate) fn compute_id(&self) -> Hash {
-        Hash::compute_in_domain(
-            BUNDLE_ID_DOMAIN,
-            &[&self.root.0, &[self.transfer_count], &self.signature.0],
-        )
-    }
-}
-
-/// A transfer's position in a decoded run.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Membership<'a> {
-    pub(crate) head: RunHead<'a>,
-    pub(crate) index: u8,
-    /// Caches the run's tree. Without it, the run has one body and its hashes are that body's path.
-    pub(crate) tree: Option<&'a OnceLock<PartialTree>>,
-}
-
 impl Membership<'_> {
     /// Returns the siblings from the transfer's body to the root.
     pub(crate) fn build_path(self) -> Vec<Hash> {
@@ -129,17 +44,6 @@ impl Membership<'_> {
             }
             None => self.head.get_hashes().iter().copied().map(Hash).collect(),
         }
-    }
-
-    fn iter_sibling_heights(self) -> impl Iterator<Item = u32> {
-        iter_sibling_heights(self.head.get_transfer_count().into(), self.index.into())
-    }
-
-    #[inline]
-    fn is_continuation_of(self, previous: Membership<'_>) -> bool {
-        self.index > previous.index
-            && (std::ptr::eq(self.head.0, previous.head.0)
-                || self.head.get_header() == previous.head.get_header())
     }
 }
 
@@ -151,7 +55,7 @@ pub struct UnsignedBundle {
 
 impl UnsignedBundle {
     /// Limit on the transfers of one bundle.
-    pub const MAX_TRANSFERS: usize = 128;
+    pub const MAX_TRANSFERS: usize = header::MAX_TRANSFER_COUNT;
 
     /// Validates 1 to [`Self::MAX_TRANSFERS`] bodies and hashes their tree.
     pub fn new(bodies: &[TransferBody]) -> Result<Self> {

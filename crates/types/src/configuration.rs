@@ -1,16 +1,14 @@
 //! The configuration of a slot: protocol version, parameters, validators and members.
 
 use std::collections::HashSet;
-use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::coin::CoinKeys;
-use crate::directory::{DirectoryEntry, check_distinct_agent_ids, compute_directory_hash};
-use crate::error::ensure;
-use crate::parameters::check_range;
+use crate::error::{check_range, ensure};
+use crate::member_info::{MemberInfo, check_distinct_agent_ids, compute_directory_hash};
 use crate::search::find_sorted_index;
 use crate::{
     CoinPublicKey, Hash, MemberId, Parameters, ProtocolVersion, PublicKey, Result, Slot,
@@ -49,58 +47,6 @@ pub struct ValidatorInfo {
     pub address: String,
     /// Key that verifies this validator's coin shares.
     pub coin_public_share: CoinPublicKey,
-}
-
-/// A member bank's public data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct MemberInfo {
-    /// Identifier used in transfers.
-    pub id: MemberId,
-    /// Key that verifies the member's transfers.
-    pub public_key: PublicKey,
-    /// A suspended member can receive transfers, but not send them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_suspended: bool,
-    /// From protocol version 4 on, what other members' gateways need to pay it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<DirectoryEntry>)]
-    pub directory: Option<Arc<DirectoryEntry>>,
-}
-
-impl MemberInfo {
-    /// Returns an active member without a directory entry.
-    pub fn new(id: MemberId, public_key: PublicKey) -> Self {
-        Self {
-            id,
-            public_key,
-            is_suspended: false,
-            directory: None,
-        }
-    }
-}
-
-/// One byte holds `is_suspended` and whether an entry follows, which keeps the encoding of protocol version 3.
-impl BorshSerialize for MemberInfo {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = u8::from(self.is_suspended) | u8::from(self.directory.is_some()) << 1;
-        BorshSerialize::serialize(&(self.id, self.public_key, flags), writer)?;
-        (self.directory.iter()).try_for_each(|entry| BorshSerialize::serialize(entry, writer))
-    }
-}
-
-impl BorshDeserialize for MemberInfo {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, public_key, flags): (_, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        check_range("member flags", flags.into(), 0..=3)?;
-        let directory = (flags & 2 != 0).then(|| Arc::deserialize_reader(reader));
-        Ok(Self {
-            id,
-            public_key,
-            is_suspended: flags & 1 != 0,
-            directory: directory.transpose()?,
-        })
-    }
 }
 
 /// The unvalidated fields of a [`Configuration`].

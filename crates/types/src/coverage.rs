@@ -1,10 +1,12 @@
 //! Coverage: a part of a member's statement has every use of its recent dated ids (R9). One
 //! attestation of it proves the absence of any number of that member's transfers.
 
+mod chain_check;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainLink, ChainState, Genesis, Hash, MemberId, SignatureSet, Slot, codec};
+use crate::{Hash, MemberId, SignatureSet, Slot, codec};
 
 /// States that the block of `last_slot` has `chain_hash`, and that through it, each use of a dated id
 /// of `member` with a time from `first_id_ms` on is an entry of its statement after `after_slot`.
@@ -45,39 +47,6 @@ impl CoverageClaim {
     /// Returns the time below which every block through `after_slot` must be stamped.
     pub fn get_start_ms(first_id_ms: u64) -> u64 {
         first_id_ms.saturating_sub(Self::MAX_LEAD_MS)
-    }
-
-    /// Returns whether the chain through `state` shows that this holds. `read_slot` returns the link and
-    /// the timestamp of a finalized slot, and is called at most `window + 2` times.
-    pub fn check_chain<E>(
-        &self,
-        genesis: &Genesis,
-        state: &ChainState,
-        read_slot: impl Fn(Slot) -> Result<(ChainLink, u64), E>,
-    ) -> Result<bool, E> {
-        let rules = state.get_absence_rules();
-        let first_id_ms = rules.and_then(|rules| rules.find_first_covered_ms(self.member));
-        // No statement or import shows the ids of protocol version 1.
-        if genesis.get_protocol_version() == 1
-            || first_id_ms.is_none_or(|time_ms| self.first_id_ms < time_ms)
-            || self.after_slot >= self.last_slot
-            || self.last_slot > state.get_link().slot
-            || read_slot(self.last_slot)?.0.chain_hash != self.chain_hash
-        {
-            return Ok(false);
-        }
-        // Timestamps are not monotonic, but none exceeds the `window_start_ms` of a later slot (S5).
-        let start_ms = Self::get_start_ms(self.first_id_ms);
-        for slot in (1..=self.after_slot.0).rev() {
-            let (link, timestamp_ms) = read_slot(Slot(slot))?;
-            if timestamp_ms >= start_ms {
-                return Ok(false);
-            }
-            if link.window_start_ms < start_ms {
-                break;
-            }
-        }
-        Ok(true)
     }
 
     pub(crate) fn compute_digest(&self) -> Hash {

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use crate::mutation::WindowMutation;
 use crate::parallel::Workers;
-use crate::transfer::clear_expiry;
+use crate::transfer::layout::clear_expiry;
 use crate::{
     Batch, Block, Configuration, Hash, Header, IdKind, Outcome, Slot, TransferKey, TransferRef,
     codec,

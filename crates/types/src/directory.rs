@@ -1,17 +1,15 @@
 //! The directory: the identifiers by which payment messages name a member, and its encryption keys.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
 
-use crate::error::ensure;
+use crate::Result;
+use crate::error::{check_range, ensure};
 use crate::file::{FileMode, FormatVersion, check_secret_mode, create_json, load_json};
-use crate::parameters::check_range;
 use crate::primitives::define_byte_array;
-use crate::{Error, Hash, MemberInfo, Result, codec};
 
 /// The default name of a [`DecryptionKey`]'s file.
 pub const DECRYPTION_KEY_FILE: &str = "decryption-key.json";
@@ -177,29 +175,4 @@ fn check_agent_id(text: &str) -> Result<()> {
         "expected a BIC such as BANKDEFFXXX or a clearing id such as USABA:123456789, found {text:?}"
     );
     Ok(())
-}
-
-/// Requires that each agent id is listed once.
-pub(crate) fn check_distinct_agent_ids(members: &[MemberInfo]) -> Result<()> {
-    let mut owners = HashMap::new();
-    for member in members {
-        for agent_id in member.directory.iter().flat_map(|entry| &entry.agent_ids) {
-            if let Some(first) = owners.insert(agent_id, member.id) {
-                let reason = format!(
-                    "{agent_id} is listed for member {first} and again for member {}",
-                    member.id
-                );
-                return Err(Error::reject_field("agent_ids", reason));
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Returns `None` if no member has an entry.
-pub(crate) fn compute_directory_hash(members: &[MemberInfo]) -> Option<Hash> {
-    let entries =
-        (members.iter()).filter_map(|member| Some((member.id, member.directory.as_ref()?)));
-    let bytes = Vec::from_iter(entries.flat_map(|entry| codec::encode_value(&entry)));
-    (!bytes.is_empty()).then(|| Hash::compute_in_domain("delmora/v4/directory", &[&bytes]))
 }

@@ -1,5 +1,6 @@
 //! The error type of this crate.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 /// A result whose error defaults to [`Error`].
@@ -70,3 +71,16 @@ macro_rules! ensure {
     };
 }
 pub(crate) use ensure;
+
+pub(crate) fn check_range(
+    field: &'static str,
+    value: u64,
+    range: RangeInclusive<u64>,
+) -> Result<()> {
+    ensure!(
+        range.contains(&value),
+        field,
+        "{value} is outside {range:?}"
+    );
+    Ok(())
+}

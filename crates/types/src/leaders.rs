@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use self::preference::{LeaderObservation, LeaderPreference, LeaderReport};
+pub use self::preference::LeaderPreference;
 use crate::governance::Operation;
 use crate::legacy::ProtocolVersion;
 use crate::{Block, Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};

@@ -38,6 +38,7 @@ mod keys;
 mod leaders;
 mod legacy;
 mod marker;
+mod member_info;
 mod memoization;
 mod merkle;
 mod multiproof;
@@ -77,7 +78,7 @@ pub use chain::{ChainLink, ChainStep, ExecutionSummary, SlotCommitment, StepResu
 pub use chain_state::{ChainSnapshot, ChainState, Decisions, ExecutedBlock};
 pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
 pub use configuration::{
-    Configuration, ConfigurationContents, MemberInfo, ValidatorInfo, validate_participants,
+    Configuration, ConfigurationContents, ValidatorInfo, validate_participants,
 };
 pub use coverage::{CoverageCertificate, CoverageClaim};
 pub use deduplication::{
@@ -88,21 +89,21 @@ pub use error::{Error, Result};
 pub use finalized_block::{ExecutionRecord, FinalizedBlock};
 pub use gap::{Gap, GapContent};
 pub use genesis::Genesis;
+pub use governance::{LeaderObservation, LeaderReport, PostDatedTimes};
 pub use identity::{
     IdKind, derive_batch_marker_id, derive_date_marker_id, derive_migrated_marker_id,
     derive_progress_marker_id, derive_renewal_id, derive_retry_id, make_dated_id,
 };
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
-pub use leaders::{
-    FailedLeaders, LeaderObservation, LeaderPreference, LeaderReport, LeaderSchedule,
-};
+pub use leaders::{FailedLeaders, LeaderPreference, LeaderSchedule};
 pub use legacy::ProtocolVersion;
 pub use marker::{ImportedId, Marker};
+pub use member_info::MemberInfo;
 pub use merkle::Sibling;
 pub use outcomes::{Outcome, OutcomeProof, SkippedTransfer};
 pub use parameters::Parameters;
-pub use post_dated::{LocalPostDatedTimes, PostDatedTimes, PostDating};
+pub use post_dated::{LocalPostDatedTimes, PostDating};
 pub use primitives::{
     Hash, MemberId, PublicKey, Signature, Slot, ValidatorIndex, View, build_signed_message,
 };

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::ensure;
 use crate::identity::{IdKind, derive_migrated_marker_id};
+use crate::transfer::layout::CURRENCY_OFFSET;
 use crate::{Error, Hash, Result, Slot, TransferBody, TransferKey, TransferRef, codec};
 
 /// The first byte of a marker's `currency`.
@@ -130,7 +131,7 @@ impl TransferRef<'_> {
     /// Returns whether this is a marker, and so no payment.
     #[inline]
     pub fn is_marker(self) -> bool {
-        self.bytes[crate::transfer::CURRENCY_OFFSET] == MARKER_PREFIX
+        self.bytes[CURRENCY_OFFSET] == MARKER_PREFIX
     }
 
     /// Returns the content of a marker, or `None` for a payment.

@@ -1,12 +1,11 @@
 //! Protocol parameters and their ranges.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::error::ensure;
+use crate::error::check_range;
 use crate::settlement::InitialSettlement;
 
 /// The largest integer that every JSON parser represents exactly.
@@ -131,17 +130,4 @@ impl Parameters {
         (self.settlement.iter()).try_for_each(|settlement| settlement.validate_contents())?;
         check_range("backup_views", self.backup_views.into(), 0..=64)
     }
-}
-
-pub(crate) fn check_range(
-    field: &'static str,
-    value: u64,
-    range: RangeInclusive<u64>,
-) -> Result<()> {
-    ensure!(
-        range.contains(&value),
-        field,
-        "{value} is outside {range:?}"
-    );
-    Ok(())
 }

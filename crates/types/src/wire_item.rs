@@ -1,7 +1,7 @@
 //! The extent of a single transfer or of a bundle's run, found without hashing.
 
 use crate::bundle::{self, Run, RunHead};
-use crate::transfer::split_body;
+use crate::transfer::validation::split_body;
 use crate::{Result, TransferKey, TransferRef};
 
 /// The shortest input from which a run's counts can be read.

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::candidate::{Admission, Admissions, Candidate};
-use super::copy_search::Copies;
+use super::copies::Copies;
 use super::pending::{PendingRuns, report_resolutions};
 use super::screening::{ScreenedCandidate, Screener};
 use super::waiter::{PendingRun, Waiter};

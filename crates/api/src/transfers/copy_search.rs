@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ahash::AHashMap;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{BodyHashes, Hash, ReceiptPaths, Slot, TransferKey};
+use delmora_types::{BodyHashes, Hash, TransferKey};
 use tokio::time::timeout;
 
 use super::candidate::Candidate;
+use super::copies::Copies;
 use super::search::search_index;
 use crate::backend::ReceiptSource;
 use crate::error::ApiError;
@@ -26,21 +26,6 @@ const MIN_TRANSFER_COUNT: usize = 16;
 const MIN_ID_AGE_MS: u64 = 1000;
 const MAX_LOOKUP_COUNT: usize = 16;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Applied transfers with the bodies of submitted ones.
-#[derive(Default)]
-pub(super) struct Copies(AHashMap<TransferKey, (Hash, Slot, ReceiptPaths)>);
-
-impl Copies {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn find_copy(&self, key: TransferKey, body_hash: &Hash) -> Option<(Slot, ReceiptPaths)> {
-        let (_, slot, paths) = self.0.get(&key).filter(|copy| copy.0 == *body_hash)?;
-        Some((*slot, paths.clone()))
-    }
-}
 
 fn iter_bodies(candidates: &[Candidate]) -> impl Iterator<Item = (TransferKey, Hash)> {
     let runs = candidates

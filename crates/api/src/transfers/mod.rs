@@ -5,6 +5,7 @@ pub(crate) mod admission;
 mod answer;
 pub(crate) mod block_receipts;
 pub(crate) mod candidate;
+mod copies;
 mod copy_search;
 pub(crate) mod current_lookup;
 pub(crate) mod decoding;

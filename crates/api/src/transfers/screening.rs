@@ -4,7 +4,7 @@ use delmora_mempool::{Decision, Overload, PendingTable, Placement, Run, Selectio
 use delmora_types::{ChainState, LocalPostDatedTimes, ReceiptPaths, Slot, TransferRef};
 
 use super::candidate::{Admission, Candidate};
-use super::copy_search::Copies;
+use super::copies::Copies;
 use super::validity::check_transfer;
 use super::waiter::Waiter;
 use crate::backend::ChainReader;

@@ -7,12 +7,11 @@ use delmora_types::currency::{check_currency_code, get_decimal_count};
 use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKey};
 use uuid::Uuid;
 
-use super::SpooledFile;
 use super::column::{Column, TEXT_COLUMNS};
 use super::content_id::{ContentIds, ID_COLUMN_HINT, check_batch_name, check_content_text};
 use super::date::{compute_expiry_ms, parse_date};
 use super::options::InputOptions;
-use super::row::{Row, Rows};
+use super::row::{Row, Rows, SpooledFile};
 use super::spreadsheet::{is_convertible, is_rewritable, is_scientific_notation};
 use crate::amount::{DecimalSeparator, parse_amount};
 use crate::error::UnknownMemberError;

@@ -15,6 +15,9 @@ use delmora_types::{
 use super::column::Column;
 use crate::spool::Spool;
 
+/// A file whose rows need little memory.
+pub type SpooledFile = TransferFile<Spool<Row>>;
+
 /// One validated row.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Row {

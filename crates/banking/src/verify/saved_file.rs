@@ -10,7 +10,7 @@ use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 
 use crate::carried_proofs::MAX_CARRIED_BYTES;
 use crate::export::EMPTY_EXPORT;
-use crate::positions::POSITIONS_PROOF_OUTPUT;
+use crate::output::OutputKind;
 use crate::receipt_file::{LinePosition, iter_lines, iter_located_lines};
 use crate::statement::{EMPTY_STATEMENT, STATEMENT_OUTPUT};
 use crate::text::strip_byte_order_mark;
@@ -18,6 +18,12 @@ use crate::text::strip_byte_order_mark;
 /// Exceeds the size of an empty export or statement with any line ending.
 const PREFIX_BYTES: usize = 256;
 const MAX_LINE_BYTES: usize = MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES;
+
+/// The JSON Lines file of [`crate::positions::CyclePositions::write_proof`].
+pub const POSITIONS_PROOF_OUTPUT: OutputKind = OutputKind {
+    prefix: "{\"positions_version\":",
+    is_evidence: true,
+};
 
 /// What the first bytes of a [`SavedFile`] show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use delmora_types::Slot;
 
-use self::silence::Silence;
 use super::backoff::Backoff;
 use super::endpoints::Endpoints;
 use super::message::{Action, EndpointIndex, Failure, HOME, Time};
@@ -29,6 +28,19 @@ use super::timing::{
 };
 use super::warm_up::WarmUp;
 use super::window::Window;
+
+/// The wait for the answer to a probe.
+#[derive(Clone, Copy)]
+struct Silence {
+    /// When the probe was sent, or the last response arrived if that is later.
+    since: Time,
+    /// The open bytes at that time. Later requests do not delay the answer.
+    open_bytes: usize,
+    /// Whether the standbys are asked if they hear the validator.
+    needs_witness: bool,
+    /// When the probe was sent to which a standby has answered that it does not.
+    confirmed_at: Option<Time>,
+}
 
 /// A canary that was finalized.
 struct Canary {

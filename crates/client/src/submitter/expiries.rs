@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
+use delmora_types::MemberId;
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, TransferKey};
 
 use super::Submitter;
+use super::expiry_state::{Candidate, Expiries};
 use crate::expiry_prover::{Coverage, ExpiryProver};
 use crate::failover::{Time, TransferId};
 use crate::id_state::IdState;
@@ -25,35 +26,6 @@ const MAX_ID_AGE_MS: u64 = 10_000;
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The prover ends after this long without a transfer at risk, and restarts this long after a failure.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A transfer at risk that has a recent dated id.
-struct Candidate {
-    id: TransferId,
-    key: TransferKey,
-    id_ms: u64,
-    expires_at_ms: u64,
-}
-
-#[derive(Default)]
-pub(super) struct Expiries {
-    prover: Option<ExpiryProver>,
-    candidates: Vec<Candidate>,
-    next_scan_at: Time,
-    /// When the last scan had a candidate.
-    needed_at: Time,
-    /// No unresolved transfer has an earlier deadline, so a backlog with distant ones is not scanned.
-    pub min_deadline: Time,
-}
-
-impl Expiries {
-    /// Returns the prover's next coverage, or `None` if it has failed. It is cancel safe.
-    pub async fn receive_coverage(&mut self) -> Option<Coverage> {
-        match &mut self.prover {
-            Some(prover) => prover.receive_coverage().await,
-            None => std::future::pending().await,
-        }
-    }
-}
 
 impl Submitter {
     /// Returns when [`Self::scan_expiries`] is due.

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use delmora_banking::output::{OutputFile, has_csv_extension};
-use delmora_banking::positions::{CyclePositions, POSITIONS_PROOF_OUTPUT};
+use delmora_banking::positions::CyclePositions;
 use delmora_banking::reconcile::POSITIONS_OUTPUT;
+use delmora_banking::verify::POSITIONS_PROOF_OUTPUT;
 use delmora_types::print_diagnostic;
 
 use super::run_until_interrupt;

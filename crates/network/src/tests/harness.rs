@@ -20,6 +20,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const SILENCE: Duration = Duration::from_millis(400);
 const VALIDATOR_COUNT: usize = 4;
 
+pub const GREETING: &[u8] = b"\0\0\0\x0bprocess1\0\x01\x01";
+
 /// Validators 0 and 1 share a region, and so do 2 and 3.
 pub fn deal_test_network(seed: u64, addresses: &[impl ToString]) -> DealtNetwork {
     let entries = addresses.iter().enumerate();

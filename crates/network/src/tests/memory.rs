@@ -6,8 +6,8 @@ use std::sync::mpsc;
 
 use delmora_types::ValidatorIndex;
 
-use super::harness::*;
-use super::timeouts::{GREETING, connect_silent_peer};
+use super::harness::{GREETING, *};
+use super::timeouts::connect_silent_peer;
 use crate::framing::encode_prefix;
 use crate::permit::{MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
 use crate::{Event, Lane};

@@ -8,7 +8,7 @@ use delmora_link_proxy::get_source_ip;
 use delmora_types::size_limits::MessageLimits;
 use delmora_types::{SecretKey, ValidatorIndex};
 
-use super::harness::*;
+use super::harness::{GREETING, *};
 use crate::tcp::create_socket;
 use crate::tls::TlsContext;
 use crate::{Event, Lane, Network, Topology};
@@ -39,10 +39,7 @@ fn send_plaintext(cluster: &Cluster, stream: &mut TcpStream, key: &SecretKey, pl
     )
     .unwrap();
     let mut session = context.create_client_session(Lane::Consensus).unwrap();
-    session
-        .writer()
-        .write_all(super::timeouts::GREETING)
-        .unwrap();
+    session.writer().write_all(GREETING).unwrap();
     session.writer().write_all(plaintext).unwrap();
     session.complete_io(stream).unwrap();
 }

@@ -9,7 +9,7 @@ use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use socket2::{SockFilter, SockRef};
 
-use super::harness::*;
+use super::harness::{GREETING, *};
 use super::rejection::connect_from;
 use super::slow_listener::{defer_accepts, delay_connects};
 use crate::handshake::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
@@ -18,7 +18,6 @@ use crate::{Event, Lane, Topology};
 
 /// Longer than the receive timeout.
 const IDLE_TIME: Duration = Duration::from_secs(21);
-pub const GREETING: &[u8] = b"\0\0\0\x0bprocess1\0\x01\x01";
 
 /// Connects to validator 0 as `peer`, and sends only `greeting`.
 pub fn connect_silent_peer(

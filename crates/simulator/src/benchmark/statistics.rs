@@ -1,13 +1,14 @@
 //! Derives the figures of a finished measurement.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
-use delmora_types::{Outcome, Slot, View};
+use delmora_types::Slot;
 
+use super::block_totals::BlockTotals;
 use super::run::{Run, SAMPLE_INTERVAL_MS};
 use super::targets::list_limits;
 use super::{BenchmarkOptions, BenchmarkReport};
-use crate::{BankLoad, Simulation};
+use crate::BankLoad;
 
 /// The time from the onset of faults, and from the start of misbehaviors, to the settled latency.
 const FAULT_SETTLING_MS: u64 = 2_000;
@@ -17,42 +18,6 @@ const ATTACK_SETTLING_MS: u64 = 10_000;
 const MAX_NORMAL_P99_PERCENT: u64 = 150;
 /// The first blocks after a step in the load still hold the previous load.
 const SURGE_SETTLING_MS: u64 = 1_000;
-
-/// The contents of consecutive blocks.
-#[derive(Default)]
-pub(super) struct BlockTotals {
-    /// By the kind of view that decided them: view 0, a backup view and a coin view.
-    pub slot_counts: [usize; 3],
-    pub applied_count: usize,
-    pub expired_count: usize,
-    /// All other transfers.
-    pub repeated_count: usize,
-}
-
-impl BlockTotals {
-    pub fn new(simulation: &Simulation, slots: RangeInclusive<u64>) -> Self {
-        let mut totals = Self::default();
-        for finalized in slots.filter_map(|slot| simulation.get_block(Slot(slot))) {
-            totals.slot_counts[match finalized.certificate.view {
-                View(0) => 0,
-                View(view) if view <= simulation.scenario.parameters.backup_views => 1,
-                _ => 2,
-            }] += 1;
-            for outcome in &finalized.outcomes {
-                *match outcome {
-                    Outcome::Applied => &mut totals.applied_count,
-                    Outcome::Expired => &mut totals.expired_count,
-                    _ => &mut totals.repeated_count,
-                } += 1;
-            }
-        }
-        totals
-    }
-
-    fn compute_share(&self, count: usize) -> f64 {
-        count as f64 / (self.applied_count + self.expired_count + self.repeated_count).max(1) as f64
-    }
-}
 
 /// Excludes the bulk bank of `overload`.
 fn is_regular(bank: usize) -> bool {

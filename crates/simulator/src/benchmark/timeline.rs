@@ -1,10 +1,9 @@
 //! One row for each second of a measurement.
 
-use delmora_core::Message;
-use delmora_core::message::Route;
 use strum::{EnumCount, VariantArray};
 
-use super::statistics::BlockTotals;
+use super::block_totals::BlockTotals;
+use crate::selector::TrafficClass;
 use crate::{Simulation, Summary};
 
 /// The core's events that indicate congestion, by name.
@@ -18,27 +17,6 @@ const PRINTED_EVENTS: [&str; 8] = [
     "request_refused",
     "transfer_deferred",
 ];
-
-/// What the bytes of a message are for.
-#[derive(Clone, Copy, EnumCount, VariantArray, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub(crate) enum TrafficClass {
-    Push,
-    Reply,
-    Sync,
-    Other,
-}
-
-impl TrafficClass {
-    pub fn classify_message(message: &Message) -> Self {
-        match message {
-            Message::BatchOffer(offer) if !matches!(offer.route, Route::Reply) => Self::Push,
-            Message::BatchOffer(_) | Message::Batch(_) => Self::Reply,
-            Message::SyncReply(_) => Self::Sync,
-            _ => Self::Other,
-        }
-    }
-}
 
 /// The counters at the previous row.
 #[derive(Default)]

@@ -14,6 +14,7 @@ mod reader;
 mod record;
 mod scrub;
 mod segment;
+mod segment_binding;
 mod segment_hashes;
 mod staging;
 mod status;
@@ -28,9 +29,12 @@ mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
-use delmora_types::{BodyHashes, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey};
+use delmora_types::{
+    BodyHashes, CoinPublicKey, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey,
+};
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
@@ -46,13 +50,25 @@ pub(crate) use segment::Source;
 pub use staging::StagedBatch;
 use staging::Staging;
 pub use status::{ScrubStatus, StorageStatus};
-use unreadable::FailedRead;
-use verification::Verification;
 use writer::SegmentWriter;
 
 use crate::{Result, StorageError};
 
 const MAX_SUSPECT_SEGMENT_COUNT: usize = 1024;
+
+/// One pass of [`verification`], from the slot that was the newest at its start down.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Verification {
+    /// It identifies the validator set.
+    coin_public_key: CoinPublicKey,
+    /// 0 once the pass is complete.
+    next_slot: Slot,
+}
+
+struct FailedRead {
+    slot: Slot,
+    error: String,
+}
 
 /// Held during writes.
 struct Files {

@@ -3,16 +3,11 @@
 use delmora_types::Slot;
 
 use super::segment::Segment;
-use super::{Archive, State, Tier};
+use super::{Archive, FailedRead, State, Tier};
 use crate::{ColdStoreStatus, Result, StorageError};
 
 /// The scrub finds further segments again.
 const MAX_UNREADABLE_SEGMENT_COUNT: usize = 1024;
-
-pub(super) struct FailedRead {
-    pub slot: Slot,
-    error: String,
-}
 
 impl State {
     /// Returns the failed read of the oldest segment that is unreadable in `tier`.

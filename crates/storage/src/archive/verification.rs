@@ -1,11 +1,10 @@
 //! Reads every block once after a change of the validator set, so that no validator retires while a
 //! successor has damage that it has not found (G5).
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{CoinPublicKey, Slot};
 
-use super::Archive;
 use super::segment::Segment;
+use super::{Archive, Verification};
 use crate::checksum::{decode_seeded, encode_seeded};
 use crate::{OpenMode, Result};
 
@@ -13,15 +12,6 @@ const FILE_NAME: &str = "v1.verification";
 /// They bound a step, and so the delay of a shutdown.
 const MAX_STEP_SLOT_COUNT: usize = 256;
 const MAX_STEP_BYTES: u64 = 64 << 20;
-
-/// One pass, from the slot that was the newest at its start down.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Verification {
-    /// It identifies the validator set.
-    coin_public_key: CoinPublicKey,
-    /// 0 once the pass is complete.
-    next_slot: Slot,
-}
 
 impl Archive {
     /// Returns how many slots the pass for the set with `coin_public_key` has yet to read, or `None`

@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::{File, Result, StorageError};
 
+/// The parts that are written or read back at once, for each segment that waits.
+pub(super) const CONCURRENT_PART_COUNT: usize = 3;
+
 pub(super) fn build_error(reason: impl Display) -> StorageError {
     StorageError::ColdStore {
         reason: reason.to_string(),

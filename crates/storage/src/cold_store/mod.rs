@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backend::{Backend, build_error};
+use backend::{Backend, CONCURRENT_PART_COUNT, build_error};
 use bytes::Bytes;
 pub use config::ColdStoreConfig;
 use object_backend::ObjectBackend;
@@ -26,8 +26,6 @@ use crate::{File, Result, StorageError};
 
 /// Size of one upload part: the least that S3 accepts. The allocator reuses no buffer of 8 MiB or more.
 const PART_BYTES: usize = 5 << 20;
-/// The parts that are written or read back at once, for each segment that waits.
-const CONCURRENT_PART_COUNT: usize = 3;
 /// At 300 ms a request, this many parts upload and read back 130 MB a second.
 const MAX_CONCURRENT_PART_COUNT: usize = 15;
 const HUNG_REQUEST_THRESHOLD: Duration = Duration::from_secs(20);

@@ -13,10 +13,10 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::backend::read_object_file;
+use super::backend::{CONCURRENT_PART_COUNT, read_object_file};
 use super::directory_upload::DirectoryUpload;
 use super::s3_settings::find_proxy_address;
-use super::{Backend, CONCURRENT_PART_COUNT, ColdStoreConfig, build_error};
+use super::{Backend, ColdStoreConfig, build_error};
 use crate::data_directory::Identity;
 use crate::operation_tracker::OperationTracker;
 use crate::{Directory, DiskFileSystem, File, OpenMode, Result};

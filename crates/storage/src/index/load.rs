@@ -3,66 +3,20 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use delmora_types::{ChainLink, IndexUpdate, Slot};
+use delmora_types::{IndexUpdate, Slot};
 
 use super::DiskIndex;
 use super::buffer::EntryBuffer;
 use super::entry::PERMANENT_MS;
 use super::gap::Gap;
 use super::interval::Interval;
+use super::key_list_source::KeyListSource;
 use super::options::LOAD_SIZE_FACTOR;
+use super::partial_load::{PartialLoad, get_missing_slots};
 use crate::{Result, StorageError};
 
 /// A load with few entries is written after the slots of this many flushes, so that a restart keeps it.
 const MAX_LOAD_FLUSH_COUNT: u64 = 256;
-
-/// The key lists that this validator can derive from its own blocks.
-pub trait KeyListSource {
-    /// Returns the link and the key list of `slot`. Fails with `Corrupt` until its block is restored.
-    fn read_key_list(&self, slot: Slot) -> Result<(ChainLink, Vec<IndexUpdate>)>;
-
-    /// Returns the last slot of protocol version 1 that is at most `slot`, or 0. It may return a
-    /// later slot, up to `slot`.
-    fn find_last_permanent_slot(&self, slot: Slot) -> Slot;
-
-    /// Returns a slot up to `last_slot`, and the updates of the permanent log from it through
-    /// `last_slot`. Returns `None` until they are restored.
-    fn read_logged_updates(&self, last_slot: Slot) -> Result<Option<(Slot, Vec<IndexUpdate>)>>;
-}
-
-/// The part of a gap that is filled in memory only.
-pub(super) struct PartialLoad {
-    gap: Gap,
-    /// Its slots are a suffix of the gap's.
-    buffer: EntryBuffer,
-    /// No expiring entry of an earlier slot is retained longer.
-    max_retention_ms: u64,
-}
-
-impl PartialLoad {
-    fn get_remaining_gap(&self) -> Option<Gap> {
-        let [slots, _] = self.gap.slots.split_at(self.buffer.bounds.slots.first);
-        let mut retention = self.gap.retention;
-        if !retention.contains(PERMANENT_MS) {
-            retention = Interval::new(retention.first, retention.last.min(self.max_retention_ms))?;
-        }
-        Some(Gap {
-            slots: slots?,
-            retention,
-            ..self.gap
-        })
-    }
-}
-
-/// `loads` holds no completely filled gap, because that is written at once.
-fn get_missing_slots(loads: &[PartialLoad], gap: &Gap) -> Interval {
-    let load = loads.iter().find(|load| load.gap == *gap);
-    let last = load.map_or(gap.slots.last, |load| load.buffer.bounds.slots.first - 1);
-    Interval {
-        first: gap.slots.first,
-        last,
-    }
-}
 
 impl DiskIndex {
     /// Returns the slots whose updates execution waits for, newest first. It does no I/O.

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use ahash::AHashMap;
 use delmora_types::{IndexEntry, Slot, TransferIndex, TransferKey};
 
 use super::DiskIndex;
 use super::entry::{Entry, KeyHash};
 use super::filter::Block;
 use super::manifest::Manifest;
-use super::options::GENERATION_ENTRY_COUNT;
 use super::table::{Probe, run_probes};
 use crate::{Result, StorageError};
 
@@ -19,34 +17,6 @@ const PREFETCH_GROUP_KEY_COUNT: usize = 1024;
 const SEARCH_GROUP_KEY_COUNT: usize = 2048;
 /// The filter blocks of this many keys are loaded together.
 const FILTER_GROUP_KEY_COUNT: usize = 32;
-
-/// Results from tables and their filters. A key leaves when it enters the memtable, so no result is stale.
-#[derive(Default)]
-pub(super) struct LookupCache {
-    /// The newer generation is first.
-    generations: [AHashMap<KeyHash, Option<Box<Entry>>>; 2],
-}
-
-impl LookupCache {
-    pub fn remove_results(&mut self, entries: &[Entry]) {
-        for generation in self
-            .generations
-            .iter_mut()
-            .filter(|results| !results.is_empty())
-        {
-            entries
-                .iter()
-                .for_each(|entry| drop(generation.remove(&entry.get_hash())));
-        }
-    }
-
-    fn insert_result(&mut self, hash: KeyHash, entry: Option<Entry>) {
-        if self.generations[0].len() >= GENERATION_ENTRY_COUNT {
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
-        }
-        self.generations[0].insert(hash, entry.map(Box::new));
-    }
-}
 
 /// A lookup after the search of the memtables and the cache.
 struct PartialLookup {

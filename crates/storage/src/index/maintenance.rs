@@ -8,7 +8,8 @@ use parking_lot::MutexGuard;
 
 use super::history_list::HistoryItem;
 use super::interval::Interval;
-use super::manifest::{Manifest, ManifestFiles};
+use super::maintenance_state::MaintenanceState;
+use super::manifest::Manifest;
 use super::merge::Merge;
 use super::options::MEMTABLE_SLACK_DIVISOR;
 use super::policy::Policy;
@@ -19,34 +20,6 @@ use crate::Result;
 
 /// One idle step in this many verifies a stripe of up to 8 MiB.
 const SCRUB_STEP_INTERVAL: u64 = 32;
-
-/// Small and large merges run side by side, so that the root never waits for a shard.
-#[derive(Default)]
-struct MergeQueue {
-    merge: Option<Merge>,
-    /// The entries by which the merge is behind its pace.
-    due_entry_count: u64,
-}
-
-pub(super) struct MaintenanceState {
-    pub files: ManifestFiles,
-    /// For small merges, and for large ones.
-    queues: [MergeQueue; 2],
-    /// The count of insertions that the queues have been charged for.
-    paced_insertion_count: u64,
-    idle_step_count: u64,
-}
-
-impl MaintenanceState {
-    pub fn new(files: ManifestFiles) -> Self {
-        Self {
-            files,
-            queues: Default::default(),
-            paced_insertion_count: 0,
-            idle_step_count: 0,
-        }
-    }
-}
 
 /// The exclusive right to change the manifest.
 pub(super) struct Maintenance<'a> {

@@ -3,11 +3,12 @@
 use delmora_types::{ChainLink, ChainState, Genesis, Slot};
 
 use super::file::parse_name;
-use super::{MAX_UNWRITTEN_PERIOD_COUNT, Period, StatementIndex, get_last_version_1_slot};
+use super::{
+    MAX_UNWRITTEN_PERIOD_COUNT, Period, SCANNED_PERIODS_PER_STEP, StatementIndex,
+    get_last_version_1_slot,
+};
 use crate::archive::Tier;
 use crate::{OpenMode, Result, StorageError};
-
-pub(super) const SCANNED_PERIODS_PER_STEP: u64 = 4;
 
 /// Turns damage of the index, or a block that peers have yet to restore, into `None`.
 fn allow_missing<T>(result: Result<T>) -> Result<Option<T>> {

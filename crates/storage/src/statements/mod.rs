@@ -26,6 +26,8 @@ const RECENT_STATE_COUNT: usize = 16;
 const MAX_UNWRITTEN_PERIOD_COUNT: usize = 16;
 const MAX_DAMAGED_PERIOD_COUNT: usize = 1024;
 
+const SCANNED_PERIODS_PER_STEP: u64 = 4;
+
 /// Consecutive slots of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Period {
@@ -91,7 +93,7 @@ impl StatementIndex {
             scan_slot: chain_state
                 .get_link()
                 .slot
-                .saturating_sub(maintenance::SCANNED_PERIODS_PER_STEP * slots_per_period),
+                .saturating_sub(SCANNED_PERIODS_PER_STEP * slots_per_period),
             ..State::default()
         };
         let index = Self {

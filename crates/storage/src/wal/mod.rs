@@ -12,13 +12,11 @@ use std::collections::VecDeque;
 
 pub use error::WalError;
 use record::{HEADER_BYTES, RecordHeader};
+pub use recovery::{DAMAGE_MARKER, WalRecovery};
 use segment::{Segment, SegmentFile};
 
 use crate::{Directory, File, OpenMode, Result};
 
-/// An empty file that states that any record may be missing, also the last. Operators, the node and
-/// the recovery create it. [`Wal::remove_damage_marker`] removes it, as does a prune of all older records.
-pub const DAMAGE_MARKER: &str = "damaged";
 /// Free files beyond this count are removed.
 const MAX_FREE_FILE_COUNT: usize = 8;
 /// Capacity of the append buffer that is kept after a burst.
@@ -53,17 +51,6 @@ impl Default for WalOptions {
             max_unsynced_bytes: 256 << 20,
         }
     }
-}
-
-/// What [`Wal::open`] found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WalRecovery {
-    /// R6.2: a record is invalid although a later fsync began, a segment file is missing, or
-    /// [`DAMAGE_MARKER`] exists. Every open reports it until [`Wal::prune`] has passed the damage, so
-    /// the caller must append its own record of the loss before it prunes.
-    pub is_damaged: bool,
-    /// This many of the last delivered records follow all damage. It is 0 if [`DAMAGE_MARKER`] exists.
-    pub intact_suffix_count: usize,
 }
 
 /// The write-ahead log (V1). A power loss keeps every synced record and a prefix of the others.

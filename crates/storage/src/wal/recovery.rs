@@ -2,10 +2,25 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::WalError;
 use super::record::{Record, scan_records};
 use super::segment::{Segment, SegmentFile};
-use super::{DAMAGE_MARKER, WalError, WalRecovery};
 use crate::{Directory, OpenMode};
+
+/// An empty file that states that any record may be missing, also the last. Operators, the node and
+/// the recovery create it. [`super::Wal::remove_damage_marker`] removes it, as does a prune of all older records.
+pub const DAMAGE_MARKER: &str = "damaged";
+
+/// What [`super::Wal::open`] found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WalRecovery {
+    /// R6.2: a record is invalid although a later fsync began, a segment file is missing, or
+    /// [`DAMAGE_MARKER`] exists. Every open reports it until [`super::Wal::prune`] has passed the damage, so
+    /// the caller must append its own record of the loss before it prunes.
+    pub is_damaged: bool,
+    /// This many of the last delivered records follow all damage. It is 0 if [`DAMAGE_MARKER`] exists.
+    pub intact_suffix_count: usize,
+}
 
 /// The state of the log after recovery.
 pub(super) struct RecoveredLog {

@@ -6,7 +6,7 @@ use uuid::Uuid;
 
 use crate::bundle::RunHead;
 use crate::error::ensure;
-use crate::transfer::split_body;
+use crate::transfer::validation::split_body;
 use crate::{
     AbsenceClaim, Error, MemberId, Result, Transfer, TransferKey, TransferRef, WireItem, bundle,
     codec,

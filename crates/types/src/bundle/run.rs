@@ -1,100 +1,20 @@
 //! The wire encoding of a run: the transfers of one bundle with ascending indexes.
 
-use super::{BundleHeader, Membership, build_tree, check_transfer_count};
+use super::header::{BundleHeader, build_tree, check_transfer_count};
+use super::run_head::{BITMAP_OFFSET, MARKER, Membership, RunHead, get_hash_offset};
 use crate::error::ensure;
 use crate::merkle::TreeKind;
 use crate::multiproof::{PartialTree, build_multiproof};
-use crate::transfer::{CURRENCY_OFFSET, split_body, split_prefix};
-use crate::{Hash, Result, Signature, Transfer, TransferRef};
-
-/// Follows the root, where a single transfer has the first letter of its currency.
-const MARKER: u8 = 1;
-const TRANSFER_COUNT_OFFSET: usize = CURRENCY_OFFSET + 1;
-const HASH_COUNT_OFFSET: usize = CURRENCY_OFFSET + 2;
-const SIGNATURE_OFFSET: usize = CURRENCY_OFFSET + 3;
-const BITMAP_OFFSET: usize = SIGNATURE_OFFSET + size_of::<Signature>();
-
-/// Returns whether `input` starts with a run, which may be malformed.
-#[inline]
-pub(crate) fn is_run(input: &[u8]) -> bool {
-    input.get(CURRENCY_OFFSET) == Some(&MARKER)
-}
-
-/// Returns the offset of the hash at `hash_index`. The bodies follow the last hash.
-#[inline]
-pub(super) fn get_hash_offset(transfer_count: u8, hash_index: usize) -> usize {
-    BITMAP_OFFSET + usize::from(transfer_count.div_ceil(8)) + hash_index * size_of::<Hash>()
-}
-
-/// The bytes of a run, through which the fields before its bodies are read.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RunHead<'a>(pub(crate) &'a [u8]);
+use crate::transfer::layout::split_prefix;
+use crate::transfer::validation::split_body;
+use crate::{Hash, Result, Transfer};
 
 impl<'a> RunHead<'a> {
-    #[inline]
-    pub(super) fn get_transfer_count(self) -> u8 {
-        self.0[TRANSFER_COUNT_OFFSET]
-    }
-
-    #[inline]
-    pub(crate) fn get_header(self) -> BundleHeader {
-        const REASON: &str = "the run is well formed";
-        BundleHeader {
-            root: Hash(*self.0.first_chunk().expect(REASON)),
-            transfer_count: self.get_transfer_count(),
-            signature: Signature(*self.0[SIGNATURE_OFFSET..].first_chunk().expect(REASON)),
-        }
-    }
-
-    #[inline]
-    fn get_bitmap(self) -> u128 {
-        let bytes = &self.0[BITMAP_OFFSET..get_hash_offset(self.get_transfer_count(), 0)];
-        (bytes.iter().rev()).fold(0, |bitmap, byte| bitmap << 8 | u128::from(*byte))
-    }
-
-    #[inline]
-    pub(crate) fn get_bodies_offset(self) -> usize {
-        get_hash_offset(self.get_transfer_count(), self.0[HASH_COUNT_OFFSET].into())
-    }
-
-    pub(super) fn get_hashes(self) -> &'a [[u8; 32]] {
-        let offset = get_hash_offset(self.get_transfer_count(), 0);
-        self.0[offset..self.get_bodies_offset()].as_chunks().0
-    }
-
-    /// Iterates over each body's index in the bundle.
-    pub(crate) fn iter_indexes(self) -> impl DoubleEndedIterator<Item = u8> {
-        let bitmap = self.get_bitmap();
-        (bitmap.trailing_zeros() as u8..(u128::BITS - bitmap.leading_zeros()) as u8)
-            .filter(move |index| bitmap >> index & 1 == 1)
-    }
-
-    /// Returns whether the canonical encoding would merge this run into `previous`.
-    pub(crate) fn is_continuation_of(self, previous: Self) -> bool {
-        self.get_header() == previous.get_header()
-            && self.iter_indexes().next() > previous.iter_indexes().next_back()
-    }
-
-    /// Returns the transfer of a run that has one body.
-    #[inline]
-    pub(crate) fn get_only_transfer(self) -> TransferRef<'a> {
-        TransferRef {
-            bytes: &self.0[self.get_bodies_offset()..],
-            membership: Some(Membership {
-                head: self,
-                index: self.get_bitmap().trailing_zeros() as u8,
-                tree: None,
-            }),
-        }
-    }
-
     pub(super) fn rebuild_tree(self) -> PartialTree {
         let run = Run::decode_prefix(&mut { self.0 });
         run.expect("the run is well formed").build_tree()
     }
-}
 
-impl<'a> RunHead<'a> {
     /// Advances `input` past the run at its front, and appends its bodies to `bodies`. The run is
     /// well formed only if it also passes [`check_roots`].
     pub(crate) fn split_prefix(input: &mut &'a [u8], bodies: &mut Vec<&'a [u8]>) -> Result<Self> {

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 
-use super::run::get_hash_offset;
-use super::{BundleHeader, build_bundle_message, build_tree, check_transfer_count};
+use super::header::{BundleHeader, build_bundle_message, build_tree, check_transfer_count};
+use super::run_head::get_hash_offset;
 use crate::multiproof::PartialTree;
 use crate::{Hash, SecretKey, Sibling, Signature, Transfer};
 

@@ -7,10 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::Participant;
-use crate::directory::{EncryptionKey, check_distinct_agent_ids};
-use crate::error::ensure;
-use crate::parameters::{MAX_JSON_INTEGER, check_range};
-use crate::settlement::CycleSchedule;
+use crate::directory::EncryptionKey;
+use crate::error::{check_range, ensure};
+use crate::member_info::check_distinct_agent_ids;
+use crate::parameters::MAX_JSON_INTEGER;
+use crate::settlement::{CycleSchedule, SettlementTerms};
 use crate::{
     Configuration, ConfigurationContents, Error, Hash, MemberId, MemberInfo, Parameters,
     ProtocolVersion, PublicKey, Result, Transfer, ValidatorIndex, build_signed_message, codec,
@@ -490,5 +491,19 @@ impl ProtocolVersion {
             "protocol version 1 accepts only the change to version 2"
         );
         Ok(())
+    }
+}
+
+impl SettlementTerms {
+    /// Applies `operation`, if it concerns settlement.
+    pub(crate) fn execute_operation(&mut self, operation: &Operation) {
+        match *operation {
+            Operation::SetSettlementAgent { public_key } => {
+                self.agent_public_key = Some(public_key);
+            }
+            Operation::SetCapEnforcement { is_enforced } => self.are_caps_enforced = is_enforced,
+            Operation::SetCycleSchedule { schedule } => self.schedule = schedule,
+            _ => {}
+        }
     }
 }

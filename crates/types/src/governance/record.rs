@@ -238,3 +238,29 @@ impl GovernanceRecord {
         Batch::from_record(&codec::encode_value(self))
     }
 }
+
+impl LeaderReport {
+    /// Returns the record of this report, with the signature of `secret_key`.
+    pub fn sign(self, network_id: &Hash, secret_key: &SecretKey) -> GovernanceRecord {
+        GovernanceRecord::Leaders {
+            report: self,
+            signature: secret_key.sign(&self.build_message(network_id)),
+        }
+    }
+}
+
+impl PostDatedTimes {
+    /// Returns the record in which `validator` reports these times.
+    pub fn sign_report(
+        self,
+        network_id: &Hash,
+        validator: ValidatorIndex,
+        secret_key: &SecretKey,
+    ) -> GovernanceRecord {
+        GovernanceRecord::PostDatedTimes {
+            validator,
+            signature: secret_key.sign(&self.build_message(network_id)),
+            times: self,
+        }
+    }
+}

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::governance::GovernanceRecord;
-use crate::{
-    Batch, Block, Configuration, Hash, SecretKey, Slot, ValidatorIndex, build_signed_message, codec,
-};
+use crate::{Batch, Block, Configuration, LeaderObservation, LeaderReport, Slot, ValidatorIndex};
 
 /// The first suspension lasts this many windows.
 const MIN_SUSPENSION_WINDOWS: u64 = 4;
@@ -21,46 +19,6 @@ const ESCALATION_WINDOWS: u64 = 128;
 const MAX_SUSPENSION_WINDOWS: u64 = 256;
 /// The leaders of this many slots after a report of an omission may have proposed before it is finalized.
 const IN_FLIGHT_SLOTS: u64 = 2;
-
-/// What a validator reports to the leader schedule.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum LeaderObservation {
-    /// Its round trip to the nearest quorum, in milliseconds. `None` withdraws the previous report.
-    RoundTrip(Option<u16>),
-    /// Consecutive blocks have omitted one of its batches.
-    Omission,
-}
-
-/// The signed part of a [`GovernanceRecord::Leaders`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LeaderReport {
-    /// The signer.
-    pub validator: ValidatorIndex,
-    /// The signer's finalized slot, which prevents replays.
-    pub slot: Slot,
-    /// What it reports.
-    pub observation: LeaderObservation,
-}
-
-impl LeaderReport {
-    /// Regions whose round trips differ by less than this are not ranked.
-    pub const MIN_DIFFERENCE_MS: u16 = 20;
-
-    fn build_message(&self, network_id: &Hash) -> Vec<u8> {
-        build_signed_message(
-            "delmora/v4/leader-report",
-            &[&network_id.0, &codec::encode_value(self)],
-        )
-    }
-
-    /// Returns the record of this report, with the signature of `secret_key`.
-    pub fn sign(self, network_id: &Hash, secret_key: &SecretKey) -> GovernanceRecord {
-        GovernanceRecord::Leaders {
-            report: self,
-            signature: secret_key.sign(&self.build_message(network_id)),
-        }
-    }
-}
 
 /// The latest interval in which no region is preferred.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

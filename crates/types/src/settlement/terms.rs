@@ -5,9 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MAX_CURRENCY_COUNT;
 use super::totals::{CurrencyCode, decimal_text};
-use crate::error::ensure;
-use crate::governance::Operation;
-use crate::parameters::check_range;
+use crate::error::{check_range, ensure};
 use crate::{Hash, PublicKey, Result, codec};
 
 /// Cycles close at the Unix times `offset_ms + k * interval_ms` (N4).
@@ -71,20 +69,6 @@ pub struct SettlementTerms {
     pub are_caps_enforced: bool,
     /// Without it, only the agent closes cycles.
     pub schedule: Option<CycleSchedule>,
-}
-
-impl SettlementTerms {
-    /// Applies `operation`, if it concerns settlement.
-    pub(crate) fn execute_operation(&mut self, operation: &Operation) {
-        match *operation {
-            Operation::SetSettlementAgent { public_key } => {
-                self.agent_public_key = Some(public_key);
-            }
-            Operation::SetCapEnforcement { is_enforced } => self.are_caps_enforced = is_enforced,
-            Operation::SetCycleSchedule { schedule } => self.schedule = schedule,
-            _ => {}
-        }
-    }
 }
 
 /// Every member's first cap in one currency.

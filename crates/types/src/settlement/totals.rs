@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::error::ensure;
-use crate::transfer::CURRENCY_OFFSET;
+use crate::transfer::layout::CURRENCY_OFFSET;
 use crate::{Error, Result, TransferRef};
 
 /// Three ASCII capital letters.

@@ -4,7 +4,9 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 
-use super::{SIGNATURE_BYTES, Transfer, split_body};
+use super::Transfer;
+use super::layout::SIGNATURE_BYTES;
+use super::validation::split_body;
 use crate::{Result, TransferBody, TransferKey, TransferRef, codec};
 
 /// The wire bytes of a well-formed [`TransferBody`].

@@ -1,24 +1,11 @@
 //! Detects that the active validator does not answer a probe.
 
-use super::{FailureKind, Search, Selector};
+use super::{FailureKind, Search, Selector, Silence};
 use crate::failover::message::{EndpointIndex, Time};
 use crate::failover::outbox::Outbox;
 use crate::failover::timing::{
     WITNESS_DELAY, WITNESS_PROBE_INTERVAL, get_silence_timeout, get_transmission_time,
 };
-
-/// The wait for the answer to a probe.
-#[derive(Clone, Copy)]
-pub(super) struct Silence {
-    /// When the probe was sent, or the last response arrived if that is later.
-    pub since: Time,
-    /// The open bytes at that time. Later requests do not delay the answer.
-    open_bytes: usize,
-    /// Whether the standbys are asked if they hear the validator.
-    needs_witness: bool,
-    /// When the probe was sent to which a standby has answered that it does not.
-    confirmed_at: Option<Time>,
-}
 
 impl Selector {
     /// Returns the active validator while probes should ask the standbys whether they hear it.

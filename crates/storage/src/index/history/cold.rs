@@ -1,86 +1,21 @@
 //! Moves history to the cold store, verifies it there, and adopts it after the loss of a disk.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::ChainLink;
-
+use super::summary::Summary;
 use super::{History, read_catalogs};
 use crate::checksum::encode_checked;
 use crate::file_system::OpenMode;
 use crate::index::gap::Gap;
-use crate::index::interval::Interval;
 use crate::index::manifest::Manifest;
 use crate::index::page_writer::PageWriter;
 use crate::index::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
 use crate::index::table::select_random_page;
-use crate::index::trailer::{
-    append_version_5_trailer, decode_version_5_trailer, decode_with_trailer, encode_with_trailer,
-};
 use crate::index::{DiskIndex, KeyListSource};
-use crate::{ColdStore, Result, StorageError};
+use crate::{ColdStore, Result};
 
 const SUMMARY_NAME: &str = "v2-history.summary";
 const MAX_SUMMARY_BYTES: usize = 4 << 20;
 /// One step in this many verifies a stripe of up to 8 MiB.
 const SCRUB_STEP_INTERVAL: u64 = 4;
-
-/// The object that lists the history in the cold store.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Summary {
-    /// `history` has every entry with a lower `retain_until_ms`.
-    complete_below_ms: u64,
-    history: History,
-    /// The tip of its writer, which identifies the chain of `history`. `None` before version 5.
-    #[borsh(skip)]
-    link: Option<ChainLink>,
-}
-
-impl Summary {
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        Some(Self {
-            link: decode_version_5_trailer(bytes).flatten(),
-            ..decode_with_trailer::<Self, ()>(bytes)?.body
-        })
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        let mut bytes = encode_with_trailer(self, &());
-        append_version_5_trailer(&mut bytes, &self.link);
-        bytes
-    }
-
-    /// Returns whether `source` has a block with `link`. That must not follow the tip of `manifest`,
-    /// which identifies the adopted history in the next summary.
-    fn is_in_chain(&self, manifest: &Manifest, source: &dyn KeyListSource) -> Result<bool> {
-        let Some(link) = self.link.filter(|link| link.slot <= manifest.tip.link.slot) else {
-            return Ok(false);
-        };
-        match source.read_key_list(link.slot) {
-            Err(StorageError::Corrupt { .. } | StorageError::NotFound { .. }) => Ok(false),
-            result => Ok(result?.0 == link),
-        }
-    }
-
-    /// Returns the gap that `manifest` needs when it takes the lost files of this summary. An index
-    /// from a backup still relies on them, and this summary replaces only their older entries.
-    fn build_gap_of_lost_files(&self, manifest: &Manifest) -> Option<Gap> {
-        let mut new_ids = self.history.lost_ids.clone();
-        new_ids.retain(|id| !manifest.history.lost_ids.contains(id));
-        // A live entry never depends on history.
-        let dead = Interval::new(self.complete_below_ms, manifest.tip.next_start_ms - 1)?;
-        Some(Gap {
-            slots: Interval::FULL,
-            positions: Interval::FULL,
-            retention: (manifest.history.find_retention_of_files(&new_ids))?.intersect(dead)?,
-        })
-    }
-}
-
-#[derive(Default)]
-pub(in crate::index) struct UploadState {
-    /// The stored summary, once it has been read.
-    summary: Option<Summary>,
-    step_count: u64,
-}
 
 /// Returns the lowest `retain_until_ms` that an entry outside history can have.
 fn get_complete_below_ms(manifest: &Manifest) -> u64 {

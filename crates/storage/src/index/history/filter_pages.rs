@@ -3,57 +3,16 @@
 //! A filter page stands for 34 pages of entries. So a search never reads more of them than it would
 //! read entry pages, whatever the cache holds, and the requests of one large file share their reads.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
+use super::filter_cache::build_page_key;
 use crate::Result;
 use crate::index::DiskIndex;
 use crate::index::entry::KeyHash;
 use crate::index::filter::FilterLayout;
-use crate::index::paged_file::{PAGE_BYTES, PagedFile};
+use crate::index::paged_file::PagedFile;
 use crate::index::table::{Probe, Table};
-
-/// The memory of a cached page, with its allocation's size class and its map entry.
-const CACHED_PAGE_BYTES: u64 = PAGE_BYTES as u64 * 5 / 4 + 64;
 
 /// A hash and the index of its search.
 pub(super) type SearchedHash = (KeyHash, usize);
-
-/// A hash of the page's address, the file's id and the page's number.
-type PageKey = (u64, u64, u64);
-
-fn build_page_key(file: &PagedFile, page_number: u64) -> PageKey {
-    let id = file.layout.id;
-    let hash = xxh3_64_with_seed(&page_number.to_le_bytes(), id);
-    (hash, id, page_number)
-}
-
-/// It evicts at random. Requests visit the tables in one order, which would always miss under LRU.
-#[derive(Default)]
-pub(in crate::index) struct FilterPageCache {
-    payloads: BTreeMap<PageKey, Arc<[u8]>>,
-    max_page_count: usize,
-}
-
-impl FilterPageCache {
-    pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
-        self.max_page_count = (memory_bytes / CACHED_PAGE_BYTES) as usize;
-        while self.payloads.len() > self.max_page_count {
-            self.payloads.pop_first();
-        }
-    }
-
-    fn insert_page(&mut self, key: PageKey, payload: &[u8]) {
-        self.payloads.insert(key, payload.into());
-        if self.payloads.len() > self.max_page_count {
-            let mut keys = (self.payloads.range(key..).skip(1)).chain(&self.payloads);
-            let evicted_key = keys.next().map_or(key, |(key, _)| *key);
-            self.payloads.remove(&evicted_key);
-        }
-    }
-}
 
 impl DiskIndex {
     /// Returns the probes of each table for those of its sorted `hashes` that pass its filter.

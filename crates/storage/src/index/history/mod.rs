@@ -4,12 +4,14 @@
 //! tables and are in turn listed by catalogs, so the manifest does not grow with the chain's age.
 
 mod cold;
+mod filter_cache;
 mod filter_pages;
 mod search;
+mod summary;
 
-pub(super) use cold::UploadState;
 pub use delmora_types::{HistoryAnswer, HistoryQuery};
-pub(super) use filter_pages::FilterPageCache;
+pub(super) use filter_cache::FilterPageCache;
+pub(super) use summary::UploadState;
 
 use super::DiskIndex;
 use super::gap::Gap;
