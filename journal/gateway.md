@@ -19,7 +19,22 @@ A model tester found the last three, and that a resend was `AM05` if its header 
 It also paid one message twice through gateways with different `dated_ids_from`, which the design leaves to the bank. Now the first payment of a date writes a marker with that date's kind of ids, and a gateway that disagrees refuses.
 That costs one permanent id a date, and one more round trip or slot for each process's first payment of a date. A governed setting would have needed 67 approvals for a bank's own choice.
 The marker first had the id of a named file's, so `--batch-id 2027-01-10` blocked that date; it now has its own domain. A pacs.028 and `/readyz` read it too.
-A message without a date counts as today's. One gap remains: the commands do not derive a dated id from a UETR, so `transfer cancel --id UETR` cancels another id.
+A message without a date counts as today's.
+
+### Cancelling by a UETR
+
+`transfer cancel --id UETR` used the permanent id of that UETR, and printed `cancelled` for a payment that a gateway had paid under a dated id or a return's id. `status --date` advised renewing it.
+
+| Option | Result |
+|---|---|
+| Derive the dated id from `--date` and that date's marker | A return, or a payment that is named by its `EndToEndId`, still has another id. Only the whole message determines the id |
+| A marker that says that a member uses dated ids | Its absence has no proof, and a gateway can write it just after the cancellation |
+| The gateway looks up the permanent id before each dated payment | A lookup for each payment, and the same race |
+| The client refuses to cancel an unused id of a member with a directory entry, unless the caller states that it is the signed id | Chosen. No gateway pays without that entry, and a configuration proves it. The rule is in the Rust client, so the commands and Python share it |
+
+A used id is still reported with its receipt. Lookups keep their statuses, since programs of 0.4.0 renew on `expired`; the commands replace the reason of `cancelled`, `expired` and `unknown` by what the answer covers.
+The cost is `--ledger-ids` for a bank that has a gateway and also cancels its own files without `--batch-id`, and one request for configurations before a cancellation.
+A program's own `make_dated_id` leaves no trace in the configuration, so every `cancelled` of an `--id` names the id that it proves.
 
 Smaller decisions:
 

@@ -1,5 +1,6 @@
 """What a bank sends, and what it and the creditor get."""
 
+import csv
 import datetime
 import json
 import re
@@ -222,6 +223,35 @@ def test_a_file_that_is_named_after_a_date_does_not_block_it(network: Network, t
     transfers.write_text("creditor_member,amount,currency\n1,1.00,EUR\n")
     run_delmora("transfer", "submit", transfers, "--batch-id", today, "--date", today, *network.options)
     assert post_message(network.gateways[0].url, build_pacs008(Payment(date=today))) == ["ACSC"]
+
+
+def test_the_commands_never_report_a_paid_uetr_as_cancelled(network: Network, tmp_path: Path) -> None:
+    def run_transfer(*arguments: object) -> tuple[int, str, str]:
+        output = tmp_path / "results.csv"
+        command = [BINARY, "transfer", *arguments, *network.options, "--output", output]
+        exit_status = subprocess.run(list(map(str, command)), check=False).returncode
+        (row,) = csv.DictReader(output.read_text().splitlines())
+        return exit_status, row["status"], row["reason"]
+
+    today = str(datetime.datetime.now(datetime.UTC).date())
+    url, paid, rows = network.add_gateway(0, dated_ids_from=today).url, Payment(date=today), tmp_path / "rows.csv"
+    assert post_message(url, build_pacs008(paid)) == ["ACSC"]
+    rows.write_text(f"id,creditor_member,amount,currency\n{paid.uetr},1,1.00,EUR\n")
+    for subject in (["--id", paid.uetr], [rows, "--date", today]):
+        exit_status, status, reason = run_transfer("cancel", *subject)
+        assert (exit_status, status, "/cancellations" in reason) == (3, "rejected", True)
+        exit_status, status, reason = run_transfer("status", *subject)
+        assert (exit_status, status, "may be paid" in reason) == (3, "unknown", True)
+    assert "may be paid" in run_transfer("status", "--id", paid.uetr, "--date", "2020-01-02")[2]
+    (received,) = list_received(network, paid.uetr)
+    assert run_transfer("cancel", "--id", received["id"])[:2] == (1, "finalized")
+
+    for subject in (["--id", "INV-1", "--ledger-ids"], ["--id", "INV-1", "--member", 3]):
+        exit_status, status, reason = run_transfer("cancel", *subject)
+        assert (exit_status, status, "nothing about another id" in reason) == (0, "cancelled", True)
+    assert "may be paid" in run_transfer("status", "--id", "INV-1")[2]
+    rows.write_text("creditor_member,amount,currency\n1,1.00,EUR\n")
+    assert run_transfer("cancel", rows, "--batch-id", "payroll", "--date", today) == (0, "cancelled", "")
 
 
 def test_dated_ids_need_no_quota(tmp_path: Path) -> None:

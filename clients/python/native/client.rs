@@ -111,6 +111,7 @@ impl Client {
         observers: Vec<String>,
         tls: Option<(PathBuf, PathBuf, PathBuf)>,
         timeout_s: f64,
+        has_ledger_ids: bool,
     ) -> PyResult<Self> {
         let timeout =
             Duration::try_from_secs_f64(timeout_s.clamp(-1.0, MAX_TIMEOUT_S)).map_err(|_| {
@@ -137,6 +138,7 @@ impl Client {
             read_timeout: timeout,
             // `Session::pending_bytes` delays transfers that this limit would refuse.
             max_pending_bytes: usize::MAX,
+            has_ledger_ids,
             ..ClientConfig::new(endpoints.collect())
         };
         let connection = Arc::new(Connection::new(genesis.clone(), config));

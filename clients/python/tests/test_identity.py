@@ -86,6 +86,13 @@ def test_no_id_is_paid_again_after_the_deduplication_window(tmp_path):
         assert sum(len(block.transfers) for block in blocks) == len(paid) + len(unsent)
 
 
+def test_a_member_with_a_gateway_cancels_only_ledger_ids(tmp_path):
+    with run_devnet(tmp_path / "net", "--gateways", "1") as devnet:
+        for has_ledger_ids, expected in [(False, (Status.REJECTED, False)), (True, (Status.CANCELLED, True))]:
+            with devnet.network.create_client(has_ledger_ids=has_ledger_ids) as client:
+                assert list_states(client.cancel_transfers(0, [uuid4()])) == [expected]
+
+
 def test_a_cancellation_and_its_payment_exclude_each_other(devnet, tmp_path):
     paid, dated = devnet.sign_transfer(), devnet.sign_transfer()
     permanent = devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms() + 600_000)

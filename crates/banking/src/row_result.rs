@@ -9,6 +9,7 @@ use crate::amount::describe_amount;
 use crate::comparison::iter_differences;
 use crate::input::Rows;
 use crate::input::{Column, Row};
+use crate::network::Network;
 use crate::time::TimeMs;
 
 /// The state of one row.
@@ -191,6 +192,31 @@ impl RowResult {
             slot: None,
             reason: reason.into(),
             proof: None,
+        }
+    }
+
+    /// Adds to the result of a lookup or a cancellation which payments it says nothing about.
+    pub fn add_id_scope(&mut self, subject: Subject<'_>, network: &Network) {
+        use RowStatus::{Cancelled, Expired, Unknown};
+        let TransferKey { debtor_member, id } = subject.get_label().2;
+        let may_be_gateway_reference = || {
+            !network.client_config.has_ledger_ids
+                && network.get_configuration().has_gateway(debtor_member)
+        };
+        let id = Uuid::from_bytes(id);
+        match (self.status, subject) {
+            // It replaces any advice to renew, which would pay a gateway's payment again.
+            (Cancelled | Expired { .. } | Unknown, _) if may_be_gateway_reference() => {
+                self.reason = format!(
+                    "this is the status of the ledger id {id} only, and the payment may be paid: the gateway of member {debtor_member} pays a return or a dated payment under another id than its UETR. Ask the gateway with a pacs.028. If this id is the one that was signed, pass --ledger-ids"
+                );
+            }
+            (Cancelled, Subject::Id(_)) => {
+                self.reason = format!(
+                    "the ledger id {id} is never paid. That says nothing about another id, such as one that make_dated_id derived from this reference"
+                );
+            }
+            _ => {}
         }
     }
 

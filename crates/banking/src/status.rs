@@ -65,7 +65,9 @@ async fn look_up_subjects(
     let write_result = |index: usize, result| {
         let configuration = client.get_configuration();
         subjects.visit_subject(index, |subject| {
-            let result = RowResult::from_payment(subject, result, configuration.get_parameters());
+            let mut result =
+                RowResult::from_payment(subject, result, configuration.get_parameters());
+            result.add_id_scope(subject, network);
             writer.write_result(subject, result)
         })
     };

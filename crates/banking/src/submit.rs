@@ -232,8 +232,9 @@ async fn send_subjects(
         subjects.visit_subject(index, |subject| {
             let mut result =
                 RowResult::from_payment(subject, result, configuration.get_parameters());
-            if operation != Operation::Cancel
-                && result.status == RowStatus::Finalized
+            if operation == Operation::Cancel {
+                result.add_id_scope(subject, network);
+            } else if result.status == RowStatus::Finalized
                 && (!was_submitted || result.slot <= Some(start_slot))
             {
                 result.status = RowStatus::AlreadyFinalized;

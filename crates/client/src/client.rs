@@ -50,6 +50,7 @@ pub struct Client {
     pub(crate) submissions: Arc<Submissions>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
+    pub(crate) has_ledger_ids: bool,
 }
 
 impl Client {
@@ -71,6 +72,7 @@ impl Client {
             submissions: Submissions::start_task(identity, config.submit_timeout),
             pending_bytes: Arc::new(Semaphore::new(max_pending_bytes)),
             max_pending_bytes,
+            has_ledger_ids: config.has_ledger_ids,
         })
     }
 

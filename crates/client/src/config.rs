@@ -79,6 +79,9 @@ pub struct ClientConfig {
     /// The most transfers of one member's statement before protocol version 4 that are read into memory, at
     /// about 100 bytes each. Beyond it, that member needs dated ids until it has migrated. Default: 2,000,000.
     pub max_history_transfer_count: u64,
+    /// States that the ids to cancel are those that were signed. Without it, nothing is cancelled for a member
+    /// that [has a gateway](Configuration::has_gateway), whose ids can differ from the UETRs. Default: false.
+    pub has_ledger_ids: bool,
 }
 
 impl ClientConfig {
@@ -93,6 +96,7 @@ impl ClientConfig {
             read_timeout: Duration::from_secs(30),
             max_pending_bytes: 64_000_000,
             max_history_transfer_count: 2_000_000,
+            has_ledger_ids: false,
         }
     }
 }

@@ -72,6 +72,8 @@ impl Client {
     /// Uses each payment's id with a cancel marker. The chain orders it against every attempt, so the
     /// status is `Cancelled`, or that of the body that used the id first. For a dated id whose range
     /// has ended, it cancels the renewal's id, and for a refused payment the id of its next retry.
+    ///
+    /// For a debtor with a gateway, an unused id is `Rejected` without [`crate::ClientConfig::has_ledger_ids`].
     pub async fn cancel_payments<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,

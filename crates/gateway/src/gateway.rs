@@ -47,8 +47,8 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Loads the decryption keys. The `submit_timeout` of `client` should be the payment timeout, and the
-    /// runtime must have several threads.
+    /// Loads the decryption keys. `client` needs `has_ledger_ids`, and its `submit_timeout` should be the
+    /// payment timeout. The runtime must have several threads.
     pub fn new(
         config: GatewayConfig,
         client: Client,

@@ -293,6 +293,11 @@ impl Configuration {
         Some(&self.get_members()[self.find_member_index(id)?])
     }
 
+    /// Returns whether `member` has a directory entry, without which no gateway pays for it.
+    pub fn has_gateway(&self, member: MemberId) -> bool {
+        (self.find_member(member)).is_some_and(|info| info.directory.is_some())
+    }
+
     /// Returns whether `member` has the same key and suspension in `other`.
     pub fn has_same_signer(&self, member: MemberId, other: &Self) -> bool {
         let get_signer = |info: &MemberInfo| (info.public_key, info.is_suspended);

@@ -58,6 +58,7 @@ class AsyncClient:
         secret_keys: Mapping[int, bytes | Pkcs11Key] | None = None,
         validator_indexes: Mapping[str, int] | None = None,
         observer_urls: Sequence[str] = (),
+        has_ledger_ids: bool = False,
     ) -> None:
         if isinstance(observer_urls, str):
             raise ValueError("observer_urls must be a list")
@@ -65,7 +66,7 @@ class AsyncClient:
             raise ValueError("urls must be a non-empty list without repeats")
         endpoints = [((validator_indexes or {}).get(url), url) for url in urls]
         tls_paths = None if tls is None else resolve_tls_files(tls)
-        self._client = _native.Client(genesis, endpoints, list(observer_urls), tls_paths, timeout_s)
+        self._client = _native.Client(genesis, endpoints, list(observer_urls), tls_paths, timeout_s, has_ledger_ids)
         self._genesis, self._secret_keys = genesis, secret_keys or {}
 
     async def __aenter__(self) -> Self:
@@ -122,6 +123,8 @@ class AsyncClient:
         """Make sure that no attempt with one of `ids` takes effect later. The client needs the debtor's key.
 
         A result is CANCELLED, or FINALIZED if the payment came first. The payment is open unless `is_final`.
+        A gateway pays some UETRs under other ids. So for a member with one, an unused id is REJECTED unless the
+        client's `has_ledger_ids` states that `ids` are those that were signed.
         """
         return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, list(ids), self._secret_keys))
 

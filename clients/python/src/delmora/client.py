@@ -47,6 +47,7 @@ class Client:
         secret_keys: Mapping[int, bytes | Pkcs11Key] | None = None,
         validator_indexes: Mapping[str, int] | None = None,
         observer_urls: Sequence[str] = (),
+        has_ledger_ids: bool = False,
     ) -> None:
         self._calls = AsyncClient(
             genesis,
@@ -56,6 +57,7 @@ class Client:
             secret_keys=secret_keys,
             validator_indexes=validator_indexes,
             observer_urls=observer_urls,
+            has_ledger_ids=has_ledger_ids,
         )
         self._calls._waiter = Waiter()
 

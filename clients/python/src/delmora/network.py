@@ -63,20 +63,21 @@ class Network:
             client.fetch_configuration()
         return sign_transfers(self.genesis, transfers, self.secret_keys)
 
-    def create_client(self, *, timeout_s: float = 60) -> Client:
+    def create_client(self, *, timeout_s: float = 60, has_ledger_ids: bool = False) -> Client:
         """Return a blocking client that has `secret_keys`."""
-        return self._create_client(Client, timeout_s)
+        return self._create_client(Client, timeout_s, has_ledger_ids)
 
-    def create_async_client(self, *, timeout_s: float = 60) -> AsyncClient:
+    def create_async_client(self, *, timeout_s: float = 60, has_ledger_ids: bool = False) -> AsyncClient:
         """Return a client for asyncio that has `secret_keys`."""
-        return self._create_client(AsyncClient, timeout_s)
+        return self._create_client(AsyncClient, timeout_s, has_ledger_ids)
 
-    def _create_client(self, client_class: type[AnyClient], timeout_s: float) -> AnyClient:
+    def _create_client(self, client_class: type[AnyClient], timeout_s: float, has_ledger_ids: bool) -> AnyClient:
         return client_class(
             self.genesis,
             self.urls,
             tls=self.tls,
             timeout_s=timeout_s,
+            has_ledger_ids=has_ledger_ids,
             secret_keys=self.secret_keys,
             validator_indexes=self.validator_indexes,
             observer_urls=self.observer_urls,

@@ -198,12 +198,7 @@ where
             return Ok(());
         }
         let readiness = match self.operation {
-            Operation::Cancel => self
-                .client
-                .get_identity()
-                .require_switch("a cancellation")
-                .await
-                .map(drop),
+            Operation::Cancel => self.prepare_cancellation().await,
             _ => self.client.fetch_supported_configuration().await.map(drop),
         };
         let configuration = self.client.get_configuration();
@@ -231,6 +226,15 @@ where
         self.look_up_items(refused, Selection::All, select_result)
             .await
             .map(drop)
+    }
+
+    async fn prepare_cancellation(&self) -> Result<(), Error> {
+        (self.client.get_identity().require_switch("a cancellation")).await?;
+        // The known configuration may precede the debtor's directory entry.
+        if !self.client.has_ledger_ids {
+            self.client.fetch_configuration().await?;
+        }
+        Ok(())
     }
 
     /// Until the migration, the ledger would cancel a dated id that version 3 paid before its range.
@@ -298,6 +302,13 @@ where
     ) -> Result<(Transfer, Query), Error> {
         let query = item.build_query(configuration.get_parameters())?;
         let transfer = if self.operation == Operation::Cancel {
+            let member = query.key.key.debtor_member;
+            if configuration.has_gateway(member) && !self.client.has_ledger_ids {
+                let reason = format!(
+                    "nothing was cancelled: member {member} has a gateway, which pays a return or a dated payment under another id than its UETR. Send the payment's message to the gateway's /cancellations. If this id is the one that was signed, pass --ledger-ids (in a client, has_ledger_ids)"
+                );
+                return Err(Error::Rejected { reason });
+            }
             build_cancel_marker(query.key.key, configuration.get_parameters())?
         } else {
             item.payment.date_ms.into_iter().try_for_each(check_date)?;

@@ -93,6 +93,10 @@ pub struct StatusArguments {
     /// The deadline of that transfer, which --date otherwise gives.
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "file")]
     expires_at_ms: Option<u64>,
+    /// States that the ids are those that were signed, as `gateway check --config` prints them, and no
+    /// UETRs or other references of a gateway's messages. `cancel` needs it for a member with a gateway.
+    #[arg(long)]
+    ledger_ids: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -333,15 +337,18 @@ fn prepare_query(
         file: path,
         id,
         expires_at_ms,
+        ledger_ids,
         common,
     } = arguments;
-    let network = common.network.load_current_network()?;
+    let mut network = common.network.load_current_network()?;
     let configuration = network.get_configuration();
     // The cancellation of an altered reference would leave its original payable.
     let options = InputOptions {
         is_lookup: !is_cancellation,
         ..common.input.into_options(&network)
     };
+    // No gateway derives the ids of a named file.
+    network.client_config.has_ledger_ids = ledger_ids || options.batch_id.is_some();
     let result_paths = ResultPaths {
         results: common.output,
         receipts: common.receipts,

@@ -122,6 +122,19 @@ fn a_paid_retry_does_not_confirm_its_reference_under_a_later_date() {
 }
 
 #[test]
+fn the_load_generator_counts_refusals_apart_from_unfinished_transfers() {
+    let directory = create_test_directory();
+    let (_devnet, _) = start_devnet(directory.path(), "--members 3 --net-debit-cap EUR=0");
+    let figures = run_for_json(directory.path(), "load --rate 50 --warmup 0 --duration 1");
+    assert_eq!(figures["unfinished_transfers"], 0);
+    assert_ne!(figures["offered_transfers"], 0);
+    assert_eq!(
+        figures["limit_exceeded_transfers"],
+        figures["offered_transfers"]
+    );
+}
+
+#[test]
 fn a_retry_without_an_id_is_an_error() {
     assert_fails_with(
         create_test_directory().path(),

@@ -230,7 +230,9 @@ impl BankLedger {
                         "transfers were reported as expired before their deadline",
                     )
                 }
-                (Verdict::Denied, _) => ("P6", "valid transfers were rejected"),
+                (Verdict::Denied | Verdict::LimitExceeded, _) => {
+                    ("P6", "valid transfers were rejected")
+                }
                 _ => continue,
             };
             findings.add_finding(promise, kind, || {

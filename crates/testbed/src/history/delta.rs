@@ -60,6 +60,7 @@ impl DeltaCoder {
                     range.verdict,
                     Verdict::Finalized(_)
                         | Verdict::Conflict
+                        | Verdict::LimitExceeded
                         | Verdict::Expired
                         | Verdict::IdExpired
                 ) {

@@ -253,6 +253,8 @@ pub enum Verdict {
     IdExpired,
     /// Its member has no quota for the id, or has not migrated. The transfer may still take effect.
     IdRefused,
+    /// The client verified that it was over its member's net debit cap.
+    LimitExceeded,
 }
 
 /// Consecutive transfers of one bank that completed in the same millisecond with the same verdict.

@@ -121,8 +121,8 @@ impl SentTransfer {
             Ok(Resolution::Conflict(_) | Resolution::Duplicate(_)) => Verdict::Conflict,
             Ok(Resolution::Expired { is_final: false }) => Verdict::Expired,
             Ok(Resolution::Expired { is_final: true }) => Verdict::IdExpired,
-            Ok(Resolution::Cancelled(_) | Resolution::LimitExceeded(_))
-            | Err(Error::InvalidTransfer(_)) => Verdict::Denied,
+            Ok(Resolution::LimitExceeded(_)) => Verdict::LimitExceeded,
+            Ok(Resolution::Cancelled(_)) | Err(Error::InvalidTransfer(_)) => Verdict::Denied,
             Err(Error::OverQuota { .. } | Error::Unmigrated { .. }) => Verdict::IdRefused,
             Err(Error::QueueFull { .. }) => Verdict::Refused,
             Err(_) => Verdict::Unknown,

@@ -35,6 +35,8 @@ struct TransferTiming {
     completion_ms: u32,
     /// Its first proved expiry.
     expiry_ms: u32,
+    /// Whether it is proved to be over its member's cap. It then has no latency.
+    is_over_cap: bool,
 }
 
 impl TransferTiming {
@@ -48,6 +50,7 @@ impl TransferTiming {
             is_in_second_half: arrival_us % 1000 > 500,
             completion_ms: UNFINISHED,
             expiry_ms: UNFINISHED,
+            is_over_cap: false,
         }));
         for completion in completions {
             let elapsed_ms = u32::try_from(completion.elapsed_ms).unwrap_or(UNFINISHED);
@@ -56,6 +59,10 @@ impl TransferTiming {
                 let time_ms = match completion.verdict {
                     Verdict::Finalized(_) | Verdict::Conflict => &mut timing.completion_ms,
                     Verdict::Expired | Verdict::IdExpired => &mut timing.expiry_ms,
+                    Verdict::LimitExceeded => {
+                        timing.is_over_cap = true;
+                        continue;
+                    }
                     Verdict::Refused | Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {
                         break;
                     }
@@ -149,6 +156,8 @@ pub(super) struct LatencyTable {
     pub refused_count: u64,
     /// The unfinished transfers that are verified to have expired.
     pub expired_count: u64,
+    /// Transfers that are verified to be over their member's cap. They count only as planned.
+    pub limit_exceeded_count: u64,
     /// The longest time from an arrival to its first proved result, an expiry included.
     pub max_result_latency_ms: f64,
 }
@@ -204,7 +213,7 @@ impl LatencyTable {
                 let completions = completions.remove(&bank).unwrap_or_default();
                 let timings = TransferTiming::list_timings(times_us, &completions);
                 let counts = (timings.iter())
-                    .filter(|timing| u64::from(timing.arrival_ms) >= from_ms)
+                    .filter(|timing| !timing.is_over_cap && u64::from(timing.arrival_ms) >= from_ms)
                     .map(|timing| (timing.get_latency_ms(timing.completion_ms), 1));
                 let p99_ms = Percentiles::from_counts(counts).p99_ms;
                 if !p99_ms.is_nan() && !shard.plan.workload.is_bulk_bank(bank) {
@@ -223,6 +232,10 @@ impl LatencyTable {
         let timings = TransferTiming::list_timings(arrivals_us, completions);
         for equal in timings.chunk_by(|first, second| first == second) {
             let (timing, count) = (equal[0], equal.len() as u32);
+            if timing.is_over_cap {
+                self.limit_exceeded_count += u64::from(count);
+                continue;
+            }
             let TransferTiming {
                 arrival_ms,
                 completion_ms,
@@ -259,11 +272,14 @@ impl LatencyTable {
     /// Returns the number of planned transfers.
     pub fn get_transfer_count(&self) -> u64 {
         self.sum_counts(0..u64::MAX, |millisecond| millisecond.arrival_count)
+            + self.limit_exceeded_count
     }
 
-    /// Returns the number of transfers without a verified receipt.
+    /// Returns the number of transfers without a verified receipt or refusal.
     pub fn count_unfinished(&self) -> u64 {
-        self.get_transfer_count() - self.count_completions(&(0..u64::MAX))
+        self.get_transfer_count()
+            - self.limit_exceeded_count
+            - self.count_completions(&(0..u64::MAX))
     }
 
     /// Returns the arrival of the last transfer without a verified receipt.
@@ -351,6 +367,30 @@ mod tests {
         assert_eq!(table.compute_percentiles(0..3000).max_ms, 300.0);
         assert_eq!(table.count_unfinished(), 1);
         assert_eq!(table.count_completions(&(1000..4000)), 2);
+    }
+
+    #[test]
+    fn a_transfer_over_the_cap_is_neither_finalized_nor_unfinished() {
+        let completion = Completion {
+            bank: 0,
+            first_sequence: 0,
+            transfer_count: 2,
+            verdict: Verdict::LimitExceeded,
+            elapsed_ms: 500,
+        };
+        let mut table = LatencyTable::new(10_000);
+        table.add_bank([100_000, 200_000, 300_000].into_iter(), &[&completion]);
+        assert_eq!(
+            (table.get_transfer_count(), table.count_unfinished()),
+            (3, 1)
+        );
+        assert_eq!(
+            (
+                table.limit_exceeded_count,
+                table.count_completions(&(0..u64::MAX))
+            ),
+            (2, 0)
+        );
     }
 
     #[test]

@@ -79,10 +79,12 @@ pub struct LoadFigures {
     pub finalized_per_second: f64,
     /// Planned transfers, warm-up included.
     pub offered_transfers: u64,
-    /// Those of them with neither a verified receipt nor a verified conflict.
+    /// Those of them with no verified receipt, conflict or `limit_exceeded`.
     pub unfinished_transfers: u64,
     /// The unfinished transfers that are verified to have expired.
     pub expired_transfers: u64,
+    /// Transfers that are verified to be over their member's cap. The latencies omit them.
+    pub limit_exceeded_transfers: u64,
     /// With `validity_ms`, the longest time from a deadline to the transfer's proved result. Negative if all came earlier.
     pub latest_result_after_deadline_ms: Option<f64>,
     /// p99 of the banks of `shared_home`.
@@ -225,6 +227,7 @@ impl LoadFigures {
             offered_transfers: latencies.get_transfer_count(),
             unfinished_transfers: latencies.count_unfinished(),
             expired_transfers: latencies.expired_count,
+            limit_exceeded_transfers: latencies.limit_exceeded_count,
             latest_result_after_deadline_ms: (plan.workload.validity_ms)
                 .map(|validity_ms| latencies.max_result_latency_ms - validity_ms as f64),
             shared_home_p99_ms: plan.workload.shared_home.map(|_| {

@@ -65,6 +65,9 @@ impl Display for LoadFigures {
         if self.expired_transfers > 0 {
             write_row(formatter, "expired", self.expired_transfers)?;
         }
+        if self.limit_exceeded_transfers > 0 {
+            write_row(formatter, "limit_exceeded", self.limit_exceeded_transfers)?;
+        }
         if let Some(delay_ms) = self.latest_result_after_deadline_ms {
             let value = format!("{delay_ms:.0} ms after its deadline");
             write_row(formatter, "latest proved result", value)?;
