@@ -1,13 +1,13 @@
 -------------------------------- MODULE Slot --------------------------------
 (***************************************************************************)
 (* One slot of docs/protocol.md, at four validators of which one is        *)
-(* Byzantine. docs/model.md explains the abstractions and has the command. *)
+(* Byzantine. docs/model.md has the command and the results.               *)
 (*                                                                         *)
 (* The Byzantine validator has signed everything, so a certificate exists  *)
 (* once two honest validators have signed it. Every message that exists    *)
 (* may reach any validator at any time, or never. Every proposer may be    *)
 (* Byzantine, so every justified block counts as proposed. A coin may be   *)
-(* known at any time.                                                      *)
+(* known at any time. A message and its WAL record are one step (V1).      *)
 (***************************************************************************)
 EXTENDS Integers, FiniteSets, TLC
 

@@ -11,7 +11,7 @@
 //! Under a light load the network thread also does the work of ingress and consensus.
 //! An [`Observer`] runs the ledger, the repair and the API alone.
 //!
-//! `docs/operations.md` describes the configuration, and `docs/monitoring.md` the metrics.
+//! `deploy/validator.toml` describes the configuration, and `docs/operations.md` is the runbook.
 
 mod attester;
 mod backend;
