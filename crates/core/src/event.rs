@@ -70,6 +70,7 @@ pub enum Event {
     PeerFoundSilent,
     ReportedIsolation,
     ReportedSlowDisk,
+    ReportedCatchUp,
     ReportedRoundTrip,
     ReportedOmission,
     VerificationPaused,

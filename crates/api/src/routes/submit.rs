@@ -43,7 +43,7 @@ pub(super) struct SubmitParameters {
     path = "/v1/transfers",
     params(SubmitParameters),
     request_body(content((SubmitRequest = "application/json"), (BinaryBody = "application/vnd.delmora.v1"))),
-    responses((status = OK, description = "One result per transfer", headers(("delmora-seal-schedule" = String, description = "The Unix time of admission in ms, then the expected batch seals relative to it, separated by commas"), ("delmora-window" = u64, description = "The bytes of binary request bodies that the member may have undecided at this validator"), ("delmora-progress" = String, description = "The finalized slot, a comma, and the last slot that decided a transfer that the member submitted here"), ("delmora-impaired" = String, description = "`isolated` or `slow-disk`, while the validator is impaired")), content((SubmitResponse = "application/json"), (BinaryBody = "application/vnd.delmora.results.v2")))),
+    responses((status = OK, description = "One result per transfer", headers(("delmora-seal-schedule" = String, description = "The Unix time of admission in ms, then the expected batch seals relative to it, separated by commas"), ("delmora-window" = u64, description = "The bytes of binary request bodies that the member may have undecided at this validator"), ("delmora-progress" = String, description = "The finalized slot, a comma, and the last slot that decided a transfer that the member submitted here"), ("delmora-impaired" = String, description = "`isolated`, `slow-disk` or `catching-up`, while the validator is impaired")), content((SubmitResponse = "application/json"), (BinaryBody = "application/vnd.delmora.results.v2")))),
 )]
 pub(super) async fn submit_transfers(
     context: Context,

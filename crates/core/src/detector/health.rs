@@ -25,7 +25,7 @@ impl HealthReporter {
     }
 
     /// Sends the reports that have changed or are about to expire.
-    pub fn send_reports(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub fn send_reports(&mut self, context: &Context, outbox: &mut Outbox, is_catching_up: bool) {
         let (peers, now_ms) = (&context.peers, context.now.monotonic_ms);
         if std::mem::replace(&mut self.revision, peers.revision) == peers.revision {
             return;
@@ -33,13 +33,16 @@ impl HealthReporter {
         let own = peers.get_health(context.own_index);
         let impairment = if own.is_isolated {
             Some(Impairment::Isolated)
+        } else if peers.has_slow_disk(context.own_index) {
+            Some(Impairment::SlowDisk)
         } else {
-            (peers.has_slow_disk(context.own_index)).then_some(Impairment::SlowDisk)
+            is_catching_up.then_some(Impairment::CatchingUp)
         };
         if std::mem::replace(&mut self.impairment, impairment) != impairment {
             match impairment {
                 Some(Impairment::Isolated) => outbox.count_event(Event::ReportedIsolation),
                 Some(Impairment::SlowDisk) => outbox.count_event(Event::ReportedSlowDisk),
+                Some(Impairment::CatchingUp) => outbox.count_event(Event::ReportedCatchUp),
                 None => {}
             }
             outbox.emit_action(Action::ReportImpairment(impairment));

@@ -22,6 +22,8 @@ pub enum Impairment {
     Isolated,
     /// Its fsyncs are slow.
     SlowDisk,
+    /// It is seconds behind the chain, or has only just reached it again.
+    CatchingUp,
 }
 
 impl Impairment {
@@ -30,6 +32,7 @@ impl Impairment {
         match self {
             Self::Isolated => "isolated",
             Self::SlowDisk => "slow-disk",
+            Self::CatchingUp => "catching-up",
         }
     }
 }
@@ -65,9 +68,9 @@ impl FlowState {
                 decided_slot: slots.next()??,
             })
         };
-        let parse_impairment = |text: &str| match text == Impairment::SlowDisk.as_str() {
-            true => Impairment::SlowDisk,
-            false => Impairment::Isolated,
+        let parse_impairment = |text: &str| {
+            let mut others = [Impairment::SlowDisk, Impairment::CatchingUp].into_iter();
+            (others.find(|other| other.as_str() == text)).unwrap_or(Impairment::Isolated)
         };
         Self {
             window_bytes: get_header(WINDOW_HEADER).and_then(|text| text.parse().ok()),

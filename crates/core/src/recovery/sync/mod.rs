@@ -36,12 +36,20 @@ use crate::{Event, VerifiedState};
 const MAX_READY_LAG_SLOTS: u64 = 64;
 /// Further behind `f + 1` peers, a validator verifies no batches.
 const MAX_VERIFYING_LAG_SLOTS: u64 = 2;
+/// A longer lag behind a quorum is an impairment. Banks handle a shorter one themselves, and do not all
+/// move at once.
+const MAX_UNREPORTED_LAG_MS: u64 = 2_000;
+/// That impairment outlasts the lag by this much. A laggard touches the tip with its ledger's work
+/// still queued, and banks that return then wait for it.
+const IMPAIRMENT_HOLD_MS: u64 = 2_000;
 
 pub(crate) struct Synchronizer {
     pub range_sync: RangeSync,
     state_sync: StateSync,
     pub gaps: Gaps,
     is_lagging: bool,
+    /// When the impairment of a long lag ends, or `u64::MAX` during that lag.
+    impaired_until_ms: u64,
 }
 
 impl Synchronizer {
@@ -56,6 +64,7 @@ impl Synchronizer {
             state_sync: StateSync::new(create_seed()),
             gaps: Gaps::new(create_seed),
             is_lagging: false,
+            impaired_until_ms: 0,
         }
     }
 
@@ -81,7 +90,20 @@ impl Synchronizer {
             self.is_lagging = true;
             outbox.count_event(Event::VerificationPaused);
         }
+        let lag_slots = peers_finalized.0.saturating_sub(finalized.0);
+        let lag_ms = lag_slots.saturating_mul(context.get_parameters().slot_interval_ms);
+        if !self.is_lagging {
+            let end_ms = context.now.monotonic_ms + IMPAIRMENT_HOLD_MS;
+            self.impaired_until_ms = self.impaired_until_ms.min(end_ms);
+        } else if lag_ms > MAX_UNREPORTED_LAG_MS || self.is_impaired_by_lag(context) {
+            self.impaired_until_ms = u64::MAX;
+        }
         self.is_lagging
+    }
+
+    /// L8: returns whether banks should use another validator, because of a current or recent long lag.
+    pub fn is_impaired_by_lag(&self, context: &Context) -> bool {
+        context.now.monotonic_ms < self.impaired_until_ms
     }
 
     /// Repeats the open requests to `peer`, which may be lost, without waiting for their timeouts.

@@ -7,6 +7,7 @@ use delmora_simulator::{
     ValidatorSet, Verdict, run_sync_benchmark,
 };
 use delmora_types::ValidatorIndex;
+use delmora_types::api::Impairment;
 
 use crate::support::{
     SLOT_MS, Steps, create_overloaded_scenario, create_scenario, drop_selected,
@@ -23,6 +24,24 @@ fn paused_validator_catches_up_and_signs_again() -> Verdict {
         simulation.wait_for_signing(laggard, 3_000)?;
     }
     simulation.require_full_recovery()
+}
+
+#[test]
+fn only_a_long_lag_is_an_impairment_and_it_outlasts_the_catch_up() -> Verdict {
+    let mut simulation = start_default_network()?;
+    let laggard = ValidatorIndex(0);
+    simulation.run_with_fault(Fault::Pause(laggard.into()), 1_500)?;
+    simulation.run_for(3_000)?;
+    assert_eq!(simulation.get_event_count(Event::ReportedCatchUp), 0);
+
+    simulation.run_with_fault(Fault::Pause(laggard.into()), 30_000)?;
+    simulation.wait_for_catch_up(laggard.into(), 5_000)?;
+    for expected in [Some(Impairment::CatchingUp), None] {
+        simulation.run_for(1_500)?;
+        assert_eq!(simulation.get_impairment(laggard), expected);
+    }
+    assert_eq!(simulation.get_event_count(Event::ReportedCatchUp), 1);
+    Ok(())
 }
 
 /// The statuses that waited in its sockets raise the laggard's allowance to the maximum.
