@@ -6,6 +6,7 @@ mod commit;
 mod eviction;
 mod extent;
 mod gaps;
+mod gathered_write;
 mod layout;
 mod locator;
 mod open;

@@ -10,6 +10,7 @@ use delmora_types::api::BlockSummary;
 use delmora_types::{Batch, ExecutionRecord, FinalizedBlock, Header, Outcome};
 
 use super::extent::Extent;
+use super::gathered_write::GatheredWrite;
 use super::locator::BlockKeys;
 use super::table::TableEntry;
 
@@ -20,6 +21,8 @@ const MAX_READ_GAP_BYTES: u64 = 512 << 10;
 const MAX_READ_BYTES: u64 = 4 << 20;
 
 const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
+/// The first byte of a [`Part::Inline`].
+const INLINE_TAG: u8 = 0;
 
 /// The offset in the segment of the transfers of each batch of one block.
 pub(crate) type BatchOffsets = Vec<u64>;
@@ -31,7 +34,7 @@ pub(super) enum Part {
     Staged(Extent),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 pub(super) struct Body {
     pub parts: Vec<Part>,
     pub outcomes: Vec<u8>,
@@ -42,41 +45,45 @@ fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("sequence lengths fit in u32")
 }
 
-/// Appends the record of `finalized` to `buffer`, which will be stored at `buffer_offset`.
-/// `take_extent` locates the staged batches.
+/// Appends the record of `finalized` to `records`, without a copy of its batches. `take_extent` locates
+/// the staged ones.
 pub(super) fn append_record(
-    buffer: &mut Vec<u8>,
-    buffer_offset: u64,
+    records: &mut GatheredWrite,
     finalized: &FinalizedBlock,
     keys: Option<&BlockKeys>,
     mut take_extent: impl FnMut(&Batch) -> Option<Extent>,
 ) -> (TableEntry, BatchOffsets) {
-    let build_part =
-        |batch| take_extent(batch).map_or_else(|| Part::Inline(encode_value(batch)), Part::Staged);
-    let body = Body {
-        parts: finalized
-            .block
-            .get_batches()
-            .iter()
-            .map(build_part)
-            .collect(),
-        outcomes: finalized
-            .outcomes
-            .iter()
-            .map(|outcome| *outcome as u8)
-            .collect(),
-        execution: finalized.execution.clone(),
+    let (batches, body_offset) = (finalized.block.get_batches(), records.get_end_offset());
+    // The encoding of a `Body`.
+    records.append_value(&(batches.len() as u32));
+    let append_part = |batch: &Batch| {
+        if let Some(extent) = take_extent(batch) {
+            records.append_value(&Part::Staged(extent));
+            return extent.offset + LENGTH_BYTES;
+        }
+        let length = batch.get_byte_size() as u32;
+        records.append_value(&(
+            INLINE_TAG,
+            LENGTH_BYTES as u32 + length,
+            length.to_be_bytes(),
+        ));
+        let offset = records.get_end_offset();
+        records.append_shared(batch.as_bytes().clone());
+        offset
     };
-    let mut body_extent = Extent::append_value(buffer, &body);
-    body_extent.offset += buffer_offset;
-    let batch_offsets = body.list_batch_offsets(body_extent.offset);
+    let batch_offsets = Vec::from_iter(batches.iter().map(append_part));
+    let outcomes = Vec::from_iter(finalized.outcomes.iter().map(|outcome| *outcome as u8));
+    records.append_value(&(outcomes, &finalized.execution));
+    let body_extent = records.compute_extent(body_offset);
     if let Some(keys) = keys {
-        let ranges = (batch_offsets.iter().zip(finalized.block.get_batches()))
+        let ranges = (batch_offsets.iter().zip(batches))
             .map(|(offset, batch)| (*offset, offset + batch.get_byte_size() as u64));
-        buffer.extend(keys.encode_locator(&Vec::from_iter(ranges), body_extent.checksum));
+        let locator = keys.encode_locator(&Vec::from_iter(ranges), body_extent.checksum);
+        records.append_shared(locator.into());
     }
-    let mut summary_extent = Extent::append_value(buffer, &SlotSummary::from(finalized));
-    summary_extent.offset += buffer_offset;
+    let summary_offset = records.get_end_offset();
+    records.append_value(&SlotSummary::from(finalized));
+    let summary_extent = records.compute_extent(summary_offset);
     let entry = TableEntry {
         body: body_extent,
         summary: summary_extent,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use delmora_types::FinalizedBlock;
 
+use super::gathered_write::GatheredWrite;
 use super::layout::{Layout, Version};
 use super::locator::BlockKeys;
 use super::record::{BatchOffsets, append_record};
@@ -27,9 +28,8 @@ pub(super) struct SegmentWriter {
 
 /// Encoded records and the range of the file that is reserved for them.
 struct Allocation {
-    records: Vec<u8>,
+    records: GatheredWrite,
     batch_offsets: Vec<BatchOffsets>,
-    offset: u64,
     end_offset: u64,
 }
 
@@ -63,18 +63,17 @@ impl SegmentWriter {
         let table_bytes = encode_seeded(&table, self.layout.compute_seed(&name));
         let copy_bytes = self.get_table_bytes();
         let write_table = |copy| file.write_at(copy * copy_bytes, &table_bytes);
-        file.write_at(allocation.offset, &allocation.records)
-            .inspect_err(|_| {
-                // The retries on a full disk then reuse the same range.
-                let mut ends = staging.ends.lock();
-                let reservation = (table.file_id, allocation.end_offset);
-                if let Some(end) = ends
-                    .get_mut(&number)
-                    .filter(|end| (end.file_id, end.end_offset) == reservation)
-                {
-                    end.end_offset = allocation.offset;
-                }
-            })?;
+        (allocation.records.write_to(&file)).inspect_err(|_| {
+            // The retries on a full disk then reuse the same range.
+            let mut ends = staging.ends.lock();
+            let reservation = (table.file_id, allocation.end_offset);
+            if let Some(end) = ends
+                .get_mut(&number)
+                .filter(|end| (end.file_id, end.end_offset) == reservation)
+            {
+                end.end_offset = allocation.records.start_offset;
+            }
+        })?;
         write_table(first_copy)?;
         file.sync_data()?;
         if is_newest {
@@ -194,22 +193,18 @@ impl SegmentWriter {
             Entry::Vacant(entry) if is_newest => entry.insert(file_end),
             Entry::Vacant(_) => &mut file_end,
         };
-        let (mut records, mut batch_offsets) = (Vec::new(), Vec::new());
+        let (mut records, mut batch_offsets) = (GatheredWrite::new(end.end_offset), Vec::new());
         for (block, keys) in blocks.iter().zip(&all_keys) {
-            let (entry, offsets) = append_record(
-                &mut records,
-                end.end_offset,
-                block,
-                keys.as_ref(),
-                |batch| end.take_extent(&batch.get_digest()),
-            );
+            let (entry, offsets) = append_record(&mut records, block, keys.as_ref(), |batch| {
+                end.take_extent(&batch.get_digest())
+            });
             batch_offsets.push(offsets);
             table.entries.insert(block.link.slot, entry);
             end.file
                 .take_if(|_| block.link.slot == self.layout.get_last_slot(number));
         }
+        end.reserve_bytes(records.get_byte_count());
         Ok(Allocation {
-            offset: end.reserve_bytes(records.len()),
             end_offset: end.end_offset,
             records,
             batch_offsets,

@@ -39,9 +39,9 @@ pub struct LedgerOptions {
 }
 
 impl LedgerOptions {
-    /// Returns the memory of the blocks that await a commit, their encoding, and an upload.
+    /// Returns the memory of the blocks that await a commit, the encoding of their results, and an upload.
     pub fn get_max_archive_memory_bytes(max_block_bytes: usize) -> usize {
-        2 * get_max_unsynced_bytes(max_block_bytes) + get_max_upload_bytes(max_block_bytes)
+        get_max_unsynced_bytes(max_block_bytes) * 3 / 2 + get_max_upload_bytes(max_block_bytes)
     }
 }
 
