@@ -307,7 +307,6 @@ impl Download {
         let now_ms = context.now.monotonic_ms;
         let expected_bytes = (self.piece_bytes).unwrap_or(context.get_parameters().max_block_bytes);
         let piece_count = (self.limits.byte_count / expected_bytes).max(1);
-        let is_large = expected_bytes > SyncReply::MAX_BYTES;
         for index in 0..piece_count.min(self.window_piece_count) {
             let (last, attempt) = match self.pieces.get(index) {
                 Some(&Piece {
@@ -319,7 +318,10 @@ impl Download {
                 Some(_) => continue,
                 None => break,
             };
-            let Some(peer) = self.sources.acquire_peer(context, last, attempt, is_large) else {
+            let Some(peer) = self
+                .sources
+                .acquire_peer(context, last, attempt, expected_bytes)
+            else {
                 outbox
                     .timers
                     .advance_timer(Timer::Download, now_ms + timing::get_sync_backoff_ms(0));

@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::context::Context;
+use crate::message::SyncReply;
 use crate::timing;
 
-/// The replies to this many requests fit in a peer's send queue.
-const MAX_REQUESTS_PER_PEER: u64 = 6;
+/// A peer's send queue holds this many full blocks.
+const QUEUED_BLOCK_COUNT: usize = 6;
+/// It gets up to this many requests whose replies fit there. Three peers then fill 1 Gbit/s.
+const MAX_REQUESTS_PER_PEER: usize = 12;
 /// A peer that has not failed gets this many until its first reply.
 const INITIAL_REQUEST_COUNT: u64 = 2;
 /// A reconnection resets a link once for each lane, and requests can be open at all but the first.
@@ -44,12 +47,12 @@ struct Source {
 }
 
 impl Source {
-    fn get_request_limit(&self) -> u64 {
+    fn get_request_limit(&self, max_count: u64) -> u64 {
         let initial_count = match self.failed_ms.is_some() || self.failure_count > 0 {
             true => 1,
             false => INITIAL_REQUEST_COUNT,
         };
-        MAX_REQUESTS_PER_PEER.min(initial_count + self.reply_count)
+        max_count.min(initial_count + self.reply_count)
     }
 }
 
@@ -133,8 +136,14 @@ impl Sources {
         context: &Context,
         slot: Slot,
         attempt: u32,
-        is_reply_large: bool,
+        expected_bytes: usize,
     ) -> Option<ValidatorIndex> {
+        let parameters = context.get_parameters();
+        let queue_bytes = QUEUED_BLOCK_COUNT * parameters.max_block_bytes + SyncReply::MAX_BYTES;
+        let reply_bytes = expected_bytes.max(SyncReply::get_max_bytes(parameters));
+        let max_count =
+            (queue_bytes / reply_bytes).clamp(QUEUED_BLOCK_COUNT, MAX_REQUESTS_PER_PEER) as u64;
+        let is_reply_large = expected_bytes > SyncReply::MAX_BYTES;
         // Otherwise each untried peer would seem faster than all that have sent a large reply.
         let transfer_ms = u64::from(is_reply_large) * self.median_latency_ms;
         let now_ms = context.now.monotonic_ms;
@@ -174,8 +183,8 @@ impl Sources {
             // Validators with equal measurements must not all choose the same peers.
             let weight = 1_024 + (self.seed.wrapping_mul(2 * u64::from(peer.0) + 1) >> 56);
             // No request waits for a first reply, which may never come.
-            let is_unproven =
-                source.reply_count == 0 && source.request_count >= source.get_request_limit();
+            let is_unproven = source.reply_count == 0
+                && source.request_count >= source.get_request_limit(max_count);
             (
                 !is_usable,
                 failed_ms,
@@ -187,7 +196,7 @@ impl Sources {
         let is_backing_off = (source.failed_ms).is_some_and(|failed_ms| {
             now_ms < failed_ms + timing::get_sync_backoff_ms(source.failure_count)
         });
-        if is_backing_off || source.request_count >= source.get_request_limit() {
+        if is_backing_off || source.request_count >= source.get_request_limit(max_count) {
             return None;
         }
         self.update_source(peer, now_ms).request_count += 1;
