@@ -44,7 +44,8 @@ pub(crate) struct SendQueue {
 
 impl SendQueue {
     /// Once `memory` is used up, the queue keeps at most `SMALL_MESSAGE_BYTES` more in memory. It
-    /// spills the rest, and overflows if the disk is too slow for that.
+    /// spills the rest, and overflows if the disk is too slow for that. Sync replies spill earlier, so
+    /// that those to slow laggards send no live message through a file.
     pub fn push_message(
         &mut self,
         lane: Lane,
@@ -53,7 +54,10 @@ impl SendQueue {
         memory: &SendMemory,
         spill_store: &SpillStore,
     ) -> PushOutcome {
-        let lane_factor = if lane == Lane::Sync { 2 } else { 1 };
+        let (lane_factor, memory_factor) = match lane {
+            Lane::Sync => (2, SEND_MEMORY_FACTOR - 1),
+            Lane::Consensus | Lane::Batch => (1, SEND_MEMORY_FACTOR),
+        };
         let queued_bytes = self.queued_bytes + payload.len() + MESSAGE_OVERHEAD_BYTES;
         self.has_overflowed |= queued_bytes > lane_factor * capacity_bytes;
         if !self.is_open || self.has_overflowed {
@@ -62,7 +66,7 @@ impl SendQueue {
         self.queued_bytes = queued_bytes;
         let was_empty = self.is_empty();
         let used_bytes = memory.get_used_bytes();
-        if used_bytes > SEND_MEMORY_FACTOR * capacity_bytes && queued_bytes > SMALL_MESSAGE_BYTES {
+        if used_bytes > memory_factor * capacity_bytes && queued_bytes > SMALL_MESSAGE_BYTES {
             (self.spilled).get_or_insert_with(|| SpilledFrames::new(spill_store.create_file()));
         }
         match &mut self.spilled {

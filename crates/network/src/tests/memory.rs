@@ -202,6 +202,25 @@ fn unread_replies_to_faulty_peers_fit_the_memory_allowance_and_block_no_message(
     });
 }
 
+#[test]
+fn unread_sync_replies_send_no_batch_through_a_file() {
+    const PEER_COUNT: usize = 4;
+    let cluster = Cluster::with_validator_count(2 + PEER_COUNT);
+    let [mut sender, mut honest] = cluster.start_connected();
+    let _peers = Vec::from_iter((2..2 + PEER_COUNT).map(|index| {
+        let connection = connect_silent_peer(&cluster, index, Lane::Consensus, GREETING);
+        sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+        let replies = (0..100).map(|sequence| build_payload(sequence, 100_000));
+        sender.send_messages(ValidatorIndex(index as u16), Lane::Sync, replies);
+        connection
+    }));
+    // It runs after the writes of the replies.
+    let _blocker = block_spill_thread(&sender);
+    let batch = build_payload(0, 500_000);
+    sender.send_messages(honest.index, Lane::Batch, [batch.clone()]);
+    honest.expect_message(sender.index, Lane::Batch, &batch);
+}
+
 /// Blocks the thread of `validator`'s temporary files until the result is dropped.
 fn block_spill_thread(validator: &Validator) -> mpsc::Sender<()> {
     let (sender, receiver) = mpsc::channel();
