@@ -7,17 +7,19 @@ const MIN_LANE_BYTES: usize = 6 << 20;
 const MIN_UNREAD_BYTES: usize = 64 << 20;
 /// The blocks that a validator requests at once when they are large (R10).
 const REQUESTED_BLOCK_COUNT: usize = 12;
+/// Beyond this size it requests fewer, down to half as many.
+const LARGE_REQUESTED_BYTES: usize = 192_000_000;
 /// The memory of all send queues, as a multiple of the capacity of a live one: that of one peer.
 pub(crate) const SEND_MEMORY_FACTOR: usize = 4;
 
 /// Returns the budget for the incomplete and the unprocessed messages of all links of `lane`.
 pub(crate) fn get_lane_bytes(lane: Lane, max_block_bytes: usize) -> usize {
-    let block_count = match lane {
+    let requested_bytes = REQUESTED_BLOCK_COUNT * max_block_bytes;
+    MIN_LANE_BYTES.max(match lane {
         Lane::Consensus => 0,
-        Lane::Batch => 2,
-        Lane::Sync => REQUESTED_BLOCK_COUNT,
-    };
-    MIN_LANE_BYTES.max(block_count * max_block_bytes)
+        Lane::Batch => 2 * max_block_bytes,
+        Lane::Sync => (requested_bytes.min(LARGE_REQUESTED_BYTES)).max(requested_bytes / 2),
+    })
 }
 
 /// Returns the budget for the kernel's receive queues of all links.

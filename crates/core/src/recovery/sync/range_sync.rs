@@ -15,6 +15,10 @@ const NEAR_TIP_SLOTS: u64 = 4;
 const WINDOW_BYTES: usize = 64_000_000;
 /// Large blocks take about five round trips each, and arrive out of order.
 const MIN_WINDOW_SLOTS: usize = 12;
+/// Beyond this size the window holds fewer full blocks, down to [`LARGE_WINDOW_SLOTS`]. Its requests
+/// then cover half a second of 2.5 Gbit/s, and more would only delay the first block.
+const LARGE_WINDOW_BYTES: usize = 256_000_000;
+const LARGE_WINDOW_SLOTS: usize = 8;
 
 /// Returns the last slot that is fetched whole without first asking for its items.
 pub(in crate::recovery) fn get_last_distant_slot(context: &Context) -> Slot {
@@ -26,7 +30,9 @@ pub(in crate::recovery) fn get_last_distant_slot(context: &Context) -> Slot {
 
 /// Returns the most that the blocks take which are requested or held ahead of the ledger.
 pub fn get_max_range_sync_bytes(max_block_bytes: usize) -> usize {
-    WINDOW_BYTES.max(MIN_WINDOW_SLOTS * max_block_bytes)
+    (MIN_WINDOW_SLOTS * max_block_bytes)
+        .clamp(WINDOW_BYTES, LARGE_WINDOW_BYTES)
+        .max(LARGE_WINDOW_SLOTS * max_block_bytes)
 }
 
 /// Returns the limits on further requests while `synced_bytes` await their delivery.
