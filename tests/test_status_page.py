@@ -73,6 +73,13 @@ def read_number(page, selector):
     return int(re.search(r"[\d,]+", page.inner_text(selector))[0].replace(",", ""))
 
 
+def fetch_ready_status(page, validator):
+    page.goto(validator["api_url"])
+    expect(page.locator("#health")).to_have_text("Ready")
+    expect(page.locator("#slots li").first).to_be_attached()
+    return page.request.get(validator["api_url"] + "/v1/status").json()
+
+
 def keep_last_summary(route):
     route.fulfill(body=route.fetch().text().splitlines()[-1])
 
@@ -145,6 +152,8 @@ def test_a_validator_that_catches_up_shows_its_lag_and_text_stays_text(
 
 
 def test_a_validator_that_restarts_during_a_halt_shows_it(validators, page):
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#slots li").nth(10)).to_be_attached()
     send_signal(validators[4:], signal.SIGSTOP)
     send_signal(validators[:1], signal.SIGKILL)
     port = int(validators[0]["api_url"].rsplit(":", 1)[1])
@@ -160,6 +169,9 @@ def test_a_validator_that_restarts_during_a_halt_shows_it(validators, page):
                 re.compile("Not ready: .*halted.*3 of 7.*unable to sign: validator 0")
             )
             expect(page.locator("#regions .failed")).to_have_count(4)
+            assert page.locator("#slots li").count() == min(
+                120, read_number(page, "#finalized-slot")
+            )
             page.goto(validators[1]["api_url"])
             expect(page.locator("#validator-0")).to_contain_text("no votes")
         finally:
@@ -223,6 +235,68 @@ def test_fetched_slots_do_not_count_towards_the_rate(validators, page):
     page.goto(validators[0]["api_url"])
     expect(page.locator("#transfer-rate")).to_have_text("2,000")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def send_slots_across_a_restart(route):
+    """Only the last 2 of 200 slots were finalized after the restart."""
+    now_ms = int(time.time() * 1000)
+    summary = {"view": 0, "applied_count": 500, "proposer": 0}
+    lines = [
+        summary
+        | {"slot": 10**6 - age, "timestamp_ms": now_ms - 250 * age}
+        | ({"finalized_at_ms": now_ms, "finality_ms": 50} if age < 2 else {})
+        for age in reversed(range(200))
+    ]
+    route.fulfill(body="\n".join(map(json.dumps, lines)))
+
+
+def open_page_after_a_restart(validator, page):
+    """The status is constant, so the figures do not depend on the test's duration."""
+    status = fetch_ready_status(page, validator)
+    page.route(re.compile("/v1/status"), lambda route: route.fulfill(json=status))
+    page.route(re.compile("/v1/block-summaries"), send_slots_across_a_restart)
+    page.goto(validator["api_url"])
+    expect(page.locator("#slots li")).to_have_count(120)
+
+
+def test_the_rate_includes_the_slots_before_a_restart(validators, page):
+    open_page_after_a_restart(validators[0], page)
+    assert page.inner_text("#transfer-rate") == "2,000"
+    assert page.inner_text("#latency-median") == "50 ms"
+
+
+def test_a_slot_without_a_latency_is_not_drawn_as_the_fastest(validators, page):
+    open_page_after_a_restart(validators[0], page)
+    bars = page.locator("#slots li")
+    assert bars.first.bounding_box()["height"] > bars.last.bounding_box()["height"]
+    expect(page.locator("#slots .unmeasured")).to_have_count(118)
+    expect(page.get_by_text("Latency not measured", exact=True)).to_be_visible()
+    bars.first.click()
+    expect(page.locator("#slot-details")).to_contain_text("latency not measured")
+
+
+def test_the_page_is_not_ready_during_a_pause(validators, page):
+    page.goto(validators[0]["api_url"])
+    health = page.locator("#health")
+    expect(health).to_have_text("Ready")
+    send_signal(validators[:1], signal.SIGSTOP)
+    try:
+        # It precedes the request's timeout, which shows "No contact".
+        expect(health).to_have_text(re.compile("^(Waiting|No contact)"))
+        assert health.inner_text().startswith("Waiting for this validator since")
+        expect(page.locator("body")).to_have_class("stale")
+    finally:
+        send_signal(validators[:1], signal.SIGCONT)
+    expect(health).to_have_text("Ready")
+
+
+def test_the_page_is_not_ready_with_the_last_block_before_a_pause(validators, page):
+    status = fetch_ready_status(page, validators[0])
+    status["health"]["time_ms"] += 4_000
+    page.route(re.compile("/v1/status"), lambda route: route.fulfill(json=status))
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#slots li").first).to_be_attached()
+    assert page.inner_text("#health").startswith("Delayed: the last block is")
 
 
 def test_every_view_after_the_backups_is_a_coin_view(validators, page):

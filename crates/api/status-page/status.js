@@ -8,6 +8,8 @@ const RATE_PERIOD_MS = 5000;
 // The validator keeps the finalization times of this many slots.
 const MAX_FETCHED_SLOT_COUNT = 256;
 const LAG_THRESHOLD_MS = 2000;
+// A refresh that takes longer marks the figures as stale.
+const SLOW_REFRESH_MS = 1500;
 // A starting validator has heard from its peers after this time.
 const CONNECTION_PERIOD_MS = 3000;
 const PATH_NAMES = { fast: "fast path", backup: "backup leader", coin: "coin view" };
@@ -76,20 +78,38 @@ function getLatencyMs({ finality_ms }) {
   return finality_ms;
 }
 
+function isUnmeasured(summary) {
+  return getLatencyMs(summary) === undefined;
+}
+
 function sortLatencies(summaries) {
   return summaries.map(getLatencyMs).filter((ms) => ms !== undefined).sort((a, b) => a - b);
 }
 
+function isBlockOverdue(summaries, timeMs) {
+  return timeMs - summaries.at(-1)?.timestamp_ms > LAG_THRESHOLD_MS + configuration.parameters.slot_interval_ms;
+}
+
+// Uses block timestamps, which fetched slots have too. In a halt the period follows the clock.
+function computeTransferRate(summaries, timeMs) {
+  if (summaries.length === 0) return 0;
+  const endMs = isBlockOverdue(summaries, timeMs) ? timeMs : summaries.at(-1).timestamp_ms;
+  const startIndex = Math.max(0, summaries.findLastIndex(({ timestamp_ms }) => timestamp_ms <= endMs - RATE_PERIOD_MS));
+  const appliedCount = summaries.slice(startIndex + 1).reduce((sum, summary) => sum + summary.applied_count, 0);
+  const intervalMs = configuration.parameters.slot_interval_ms;
+  const periodMs = Math.min(endMs - summaries[startIndex].timestamp_ms, RATE_PERIOD_MS + intervalMs);
+  return (1000 * appliedCount) / Math.max(periodMs, intervalMs);
+}
+
 // A slot that is still open counts with its age, so the figures show a halt while it lasts.
 function renderFigures(summaries, { time_ms, stall_ms, max_finality_ms: maximumMs }, isBehind) {
-  // The second condition excludes older blocks that this validator fetched after a restart or a pause.
-  const recent = summaries.filter(({ finalized_at_ms, timestamp_ms }) =>
-    finalized_at_ms > time_ms - RATE_PERIOD_MS && timestamp_ms > summaries.at(-1).timestamp_ms - RATE_PERIOD_MS);
-  const appliedCount = recent.reduce((sum, summary) => sum + summary.applied_count, 0);
-  const medianMs = sortLatencies(recent)[Math.floor(recent.length / 2)];
+  // The second condition excludes older blocks that this validator fetched after a pause.
+  const latencies = sortLatencies(summaries.filter(({ finalized_at_ms, timestamp_ms }) =>
+    finalized_at_ms > time_ms - RATE_PERIOD_MS && timestamp_ms > summaries.at(-1).timestamp_ms - RATE_PERIOD_MS));
+  const medianMs = latencies[Math.floor(latencies.length / 2)];
   const ongoing = `over ${formatLatency(stall_ms)}`;
   const figures = {
-    "transfer-rate": formatNumber((1000 * appliedCount) / RATE_PERIOD_MS),
+    "transfer-rate": formatNumber(computeTransferRate(summaries, time_ms)),
     "latency-median": medianMs === undefined ? ongoing : formatLatency(medianMs),
     "latency-maximum": maximumMs >= stall_ms - LAG_THRESHOLD_MS ? formatLatency(maximumMs) : ongoing,
   };
@@ -103,21 +123,25 @@ function renderSlots() {
   const createBar = (summary) => {
     const bar = createElement("li", { className: getPath(summary), onclick: () => selectSlot(summary.slot) });
     bar.classList.toggle("selected", summary === selected);
-    bar.style.height = `${(100 * (getLatencyMs(summary) ?? 0)) / axisMaximumMs}%`;
+    if (isUnmeasured(summary)) bar.classList.add("unmeasured");
+    else bar.style.height = `${(100 * getLatencyMs(summary)) / axisMaximumMs}%`;
     return bar;
   };
   getElement("slots").replaceChildren(...visible.map(createBar));
   for (const path of Object.keys(PATH_NAMES)) {
     setText(`${path}-count`, visible.filter((summary) => getPath(summary) === path).length);
   }
-  setText("axis-maximum", formatLatency(axisMaximumMs));
-  setText("axis-middle", formatLatency(axisMaximumMs / 2));
+  getElement("unmeasured-legend").hidden = !visible.some(isUnmeasured);
+  const hasLatencies = !visible.every(isUnmeasured);
+  setText("axis-maximum", formatLatency(hasLatencies ? axisMaximumMs : undefined));
+  setText("axis-middle", formatLatency(hasLatencies ? axisMaximumMs / 2 : undefined));
   if (selected === undefined) return;
   Object.assign(getElement("slot-selector"), { min: visible[0].slot, max: visible.at(-1).slot, value: selected.slot });
   setText("first-slot", `Slot ${formatNumber(visible[0].slot)}`);
   setText("last-slot", `Slot ${formatNumber(visible.at(-1).slot)}`);
+  const latency = isUnmeasured(selected) ? "latency not measured" : formatLatency(getLatencyMs(selected));
   setText("slot-details", `Slot ${formatNumber(selected.slot)}: ${PATH_NAMES[getPath(selected)]}, ` +
-    `${formatLatency(getLatencyMs(selected))}, ${formatNumber(selected.applied_count)} transfers, proposer ${selected.proposer}`);
+    `${latency}, ${formatNumber(selected.applied_count)} transfers, proposer ${selected.proposer}`);
 }
 
 // Selecting the newest slot follows the chain again.
@@ -171,23 +195,31 @@ function renderHealth(className, text, warnings) {
   getElement("warnings").replaceChildren(...warnings.map((warning) => createElement("li", {}, warning)));
 }
 
+function renderStalePage(className, cause) {
+  renderHealth(className, `${cause} since ${lastContact.toLocaleTimeString()}. The figures are from then.`, []);
+  document.body.className = "stale";
+}
+
 async function refreshPage() {
+  const startMs = performance.now();
   const status = await fetchJson("v1/status");
   const previousNetworkId = configuration?.network_id;
   configuration = await fetchConfiguration(configuration, status);
   const unreadyReason = await fetchUnreadyReason();
-  const { warnings, network_slot } = status.health;
+  const { warnings, network_slot, time_ms } = status.health;
   const lagMs = (network_slot - status.finalized_slot) * configuration.parameters.slot_interval_ms;
-  const isBehind = status.state !== "ready" || lagMs > LAG_THRESHOLD_MS;
+  const isLagging = lagMs > LAG_THRESHOLD_MS;
+  const isBehind = status.state !== "ready" || isLagging;
   // The address may serve another network after a restart.
   if (previousNetworkId !== configuration.network_id) summaries = [];
   let summaryError;
   try {
-    if (!isBehind) summaries = await fetchSummaries(summaries, status);
+    if (!isLagging) summaries = await fetchSummaries(summaries, status);
   } catch (error) {
     summaryError = error;
   }
   renderIdentity(configuration, status);
+  renderSlots();
   if (status.state !== "ready" && status.health.stall_ms < CONNECTION_PERIOD_MS &&
     3 * status.health.unresponsive.length > 2 * status.peers.length) {
     getElement("regions").replaceChildren();
@@ -200,11 +232,15 @@ async function refreshPage() {
   // An observer has no links to the validators.
   const hasQuorum = status.observer !== undefined || renderValidators(configuration, status);
   renderFigures(summaries, status.health, isBehind || (summaries.at(-1)?.slot ?? 0) < status.finalized_slot);
-  renderSlots();
+  // After a pause, `network_slot` is as old as the last block, and `status` can precede the pause.
+  const isDelayed = isBlockOverdue(summaries, time_ms);
+  const refreshMs = performance.now() - startMs;
   if (unreadyReason !== null) renderHealth("unhealthy", `Not ready: ${unreadyReason}`, warnings);
   else if (!hasQuorum) renderHealth("unhealthy", "No quorum", warnings);
   else if (isBehind) renderHealth("degraded", `Catching up: ${formatNumber(lagMs / 1000)} s behind the network`, warnings);
   else if (summaryError) renderHealth("degraded", `Recent slots are unavailable: ${summaryError.message}`, warnings);
+  else if (isDelayed) renderHealth("degraded", `Delayed: the last block is ${formatNumber((time_ms - summaries.at(-1).timestamp_ms) / 1000)} s old`, warnings);
+  else if (refreshMs > SLOW_REFRESH_MS) renderHealth("degraded", `Slow response: the figures are up to ${formatNumber(refreshMs / 1000)} s old`, warnings);
   else if (warnings.length > 0) renderHealth("degraded", "Ready, with warnings", warnings);
   else renderHealth("healthy", "Ready", warnings);
   document.body.className = isBehind ? "behind" : "";
@@ -216,13 +252,16 @@ let selectedSlot;
 let lastContact = new Date();
 getElement("slot-selector").addEventListener("input", ({ target }) => selectSlot(target.valueAsNumber));
 for (;;) {
+  // A page that already shows a failure keeps its message.
+  const timer = getElement("health").className === "unhealthy" ? undefined :
+    setTimeout(renderStalePage, SLOW_REFRESH_MS, "degraded", "Waiting for this validator");
   try {
     await refreshPage();
     lastContact = new Date();
   } catch (error) {
     const cause = error instanceof Refusal ? `The validator refuses requests (${error.message})` : "No contact with this validator";
-    renderHealth("unhealthy", `${cause} since ${lastContact.toLocaleTimeString()}. The figures are from then.`, []);
-    document.body.className = "stale";
+    renderStalePage("unhealthy", cause);
   }
+  clearTimeout(timer);
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

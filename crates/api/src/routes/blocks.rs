@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
 
-use super::extract::{Context, Path, Query, StreamCheck, parse_slot};
+use super::extract::{Context, Path, Query, StreamCheck, UncheckedContext, parse_slot};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
 use crate::block_stream::{BlockWriter, SlotRange, encode_block};
@@ -137,7 +137,8 @@ pub(super) async fn stream_blocks(
 
 /// Stream block summaries
 ///
-/// Like the block stream, without transfers and signatures.
+/// Like the block stream, without transfers and signatures. A validator that is catching up serves
+/// it only if `to` is at most its finalized slot.
 #[utoipa::path(
     get,
     path = "/v1/block-summaries",
@@ -146,10 +147,15 @@ pub(super) async fn stream_blocks(
 )]
 pub(super) async fn stream_summaries(
     _: StreamCheck,
-    context: Context,
+    UncheckedContext(context): UncheckedContext,
     Query(range): Query<RangeParameters>,
 ) -> Result<Response, ApiError> {
-    let range = range.validate_range()?;
+    let (range, state) = (range.validate_range()?, &context.state);
+    // Such a range is immutable, so no catch-up changes the response.
+    let is_finalized = (range.to).is_some_and(|to| to <= state.chain.get_finalized_slot());
+    if !is_finalized || state.stream_cancellation.is_cancelled() {
+        state.check_ready()?;
+    }
     let body = spawn_writer(context, SUMMARY_CHUNK_BYTES, |writer| {
         writer.write_summaries(range)
     })?;

@@ -66,6 +66,17 @@ impl FromRequestParts<Arc<State>> for ContextAfterRetirement {
     }
 }
 
+/// Like [`Context`], for a handler that checks the readiness itself.
+pub(super) struct UncheckedContext(pub Context);
+
+impl FromRequestParts<Arc<State>> for UncheckedContext {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<State>) -> Result<Self, ApiError> {
+        Ok(Self(Context::from_parts(parts, state)))
+    }
+}
+
 impl Context {
     fn from_parts(parts: &mut Parts, state: &Arc<State>) -> Self {
         let caller = parts.extensions.remove();

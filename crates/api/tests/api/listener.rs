@@ -73,6 +73,21 @@ async fn a_block_that_is_fetched_while_catching_up_has_no_finalization_time() {
 }
 
 #[tokio::test]
+async fn only_finalized_summaries_are_served_while_catching_up() {
+    let fixture = Fixture::start_unready(Arc::default(), Limits::default(), None).await;
+    fixture.finalize_block(&[]);
+    let response = fixture.get_path("/v1/block-summaries?to=1").await;
+    let summary: serde_json::Value = response.json().await.unwrap();
+    assert_eq!(summary["slot"], 1);
+    for path in ["/v1/block-summaries", "/v1/block-summaries?to=2"] {
+        expect_problem(fixture.get_path(path).await, 503, None).await;
+    }
+    fixture.api.set_retired();
+    let response = fixture.get_path("/v1/block-summaries?to=1").await;
+    expect_problem(response, 503, None).await;
+}
+
+#[tokio::test]
 async fn retirement_aborts_streams() {
     let fixture = Fixture::start().await;
     fixture.finalize_block(&[]);
