@@ -10,5 +10,5 @@
 | Only release 0.4.0 is built for the upgrade test | Earlier ones no longer run beside this one |
 | The Python suites use the installed wheel | Loading the debug library from the source tree would save a build, and test no packaging |
 
-No test was moved out of CI. The first run took 809 s from a clean checkout with a warm package cache, while other work kept the load average between 50 and 100.
+No test was moved out of CI. The first run took 809 s from a clean checkout with its dependencies downloaded, while other work kept the load average between 50 and 100.
 The simulator's targets were the longest stage, at 795 s, of which the build took 330 s. The slowest test, `no_answer_is_contradicted_at_the_edges_of_the_window`, took over 360 s.

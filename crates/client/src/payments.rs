@@ -47,12 +47,8 @@ impl Client {
         get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let run = Run::new(
-            self,
-            Operation::Submit,
-            |member| Some(get_secret_key(member).to_signing_key()),
-            visit,
-        );
+        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
+        let run = Run::new(self, Operation::Submit, get_secret_key, visit);
         run.process_payments(payments.into_iter()).await
     }
 
@@ -80,12 +76,8 @@ impl Client {
         get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let run = Run::new(
-            self,
-            Operation::Cancel,
-            |member| Some(get_secret_key(member).to_signing_key()),
-            visit,
-        );
+        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
+        let run = Run::new(self, Operation::Cancel, get_secret_key, visit);
         run.process_payments(payments.into_iter()).await
     }
 

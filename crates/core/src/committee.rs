@@ -71,7 +71,7 @@ impl Committee {
     pub fn get_sampled_view_count(&self) -> u32 {
         // Version 3 starts a window after its change (G3), so all validators agree on this for a slot.
         let is_sampled =
-            self.get_protocol_version() >= 3 && self.get_validator_count() > SAMPLE_SIZE;
+            self.get_rules().has_sampled_views() && self.get_validator_count() > SAMPLE_SIZE;
         if is_sampled { SAMPLED_VIEW_COUNT } else { 0 }
     }
 

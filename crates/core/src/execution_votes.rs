@@ -168,7 +168,7 @@ impl ExecutionVotes {
         let is_anchored = slot + context.get_parameters().window <= context.chain.get_finalized();
         if is_anchored
             || slot > context.chain.get_window_end()
-            || context.committee.get_protocol_version() < 2
+            || !context.committee.get_rules().has_execution_summary()
         {
             return;
         }
@@ -184,7 +184,7 @@ impl ExecutionVotes {
 /// Returns the number of signers at which the votes of `slot` are no longer gathered.
 fn get_complete_count(context: &Context, slot: Slot) -> usize {
     let committee = context.get_committee(slot);
-    match committee.get_protocol_version() >= 4 {
+    match committee.get_rules().has_execution_quorum() {
         true => committee.get_quorum(),
         false => committee.get_max_faults() + 1,
     }

@@ -54,6 +54,12 @@ fn parse_uuid(value: &str) -> Option<Uuid> {
     is_usual.then(|| Uuid::try_parse(value).ok())?
 }
 
+/// The initial table, which the writer and the reader must share.
+fn list_known_values<'a, T: From<&'a str>>(known_values: &[&'a str]) -> Vec<T> {
+    let values = known_values.iter().chain(&COMMON_VALUES);
+    values.map(|value| (*value).into()).collect()
+}
+
 pub(crate) struct ValueWriter<'a> {
     bytes: Vec<u8>,
     pending_bits: u32,
@@ -70,9 +76,7 @@ impl<'a> ValueWriter<'a> {
             bytes: Vec::with_capacity(512),
             pending_bits: 0,
             pending_count: 0,
-            known_values: (known_values.iter().chain(&COMMON_VALUES))
-                .map(|value| (*value).into())
-                .collect(),
+            known_values: list_known_values(known_values),
             text_bytes: 0,
             max_bytes,
         }
@@ -190,9 +194,7 @@ impl<'a> ValueReader<'a> {
             bytes: bytes.iter(),
             pending_bits: 0,
             pending_count: 0,
-            known_values: (known_values.iter().chain(&COMMON_VALUES))
-                .map(|value| (*value).into())
-                .collect(),
+            known_values: list_known_values(known_values),
             text_bytes: 0,
         }
     }

@@ -25,6 +25,10 @@ use crate::{
     StatementHead, StatementTree, codec,
 };
 
+/// They precede the parts of a snapshot that protocol version 4 adds. No list is this long.
+const IDENTITY_MARKER: [u8; 4] = [0xff, 0xff, 0xff, 0xfe];
+const SETTLEMENT_MARKER: [u8; 4] = [0xff, 0xff, 0xff, 0xfd];
+
 /// The stored and transferred form of a [`ChainState`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainSnapshot {
@@ -48,8 +52,8 @@ impl ChainSnapshot {
 
 impl BorshSerialize for ChainSnapshot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        IdentityState::write_prefix(self.identity.as_deref(), writer)?;
-        StoredSettlement::write_prefix(self.settlement.as_deref(), writer)?;
+        codec::write_marked(IDENTITY_MARKER, self.identity.as_deref(), writer)?;
+        codec::write_marked(SETTLEMENT_MARKER, self.settlement.as_deref(), writer)?;
         write_salt_prefix(self.salt_seed, writer)?;
         codec::write_list(&self.links, writer)?;
         codec::write_list(&self.heads, writer)?;
@@ -59,8 +63,10 @@ impl BorshSerialize for ChainSnapshot {
 
 impl BorshDeserialize for ChainSnapshot {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (identity, mut reader) = IdentityState::read_prefix(reader)?;
-        let (settlement, mut reader) = StoredSettlement::read_prefix(&mut reader)?;
+        let (identity, mut reader) =
+            codec::read_marked::<IdentityState, _>(IDENTITY_MARKER, reader)?;
+        let (settlement, mut reader) =
+            codec::read_marked::<StoredSettlement, _>(SETTLEMENT_MARKER, &mut reader)?;
         let (salt_seed, mut reader) = read_salt_prefix(&mut reader)?;
         Ok(Self {
             identity: identity.map(Box::new),

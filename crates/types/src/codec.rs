@@ -1,6 +1,6 @@
 //! Big-endian integers and length-prefixed sequences on top of borsh's readers and writers.
 
-use std::io::{Read, Result, Write};
+use std::io::{Cursor, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,6 +9,28 @@ use crate::error::ensure;
 
 /// Upper bound on memory reserved on the basis of an untrusted length prefix.
 const MAX_PREALLOCATED_BYTES: usize = 256 * 1024;
+
+/// Writes `marker` and `value`, or nothing for `None`, which keeps the encoding that preceded `value`.
+pub(crate) fn write_marked<W: Write>(
+    marker: [u8; 4],
+    value: Option<&impl BorshSerialize>,
+    writer: &mut W,
+) -> Result<()> {
+    value.map_or(Ok(()), |value| (marker, value).serialize(writer))
+}
+
+/// Reads what [`write_marked`] wrote, which at least 4 bytes follow. The returned reader continues with those.
+pub(crate) fn read_marked<T: BorshDeserialize, R: Read>(
+    marker: [u8; 4],
+    reader: &mut R,
+) -> Result<(Option<T>, impl Read)> {
+    let (mut value, mut start) = (None, <[u8; 4]>::deserialize_reader(reader)?);
+    if start == marker {
+        value = Some(T::deserialize_reader(reader)?);
+        start = BorshDeserialize::deserialize_reader(reader)?;
+    }
+    Ok((value, Cursor::new(start).chain(reader)))
+}
 
 pub(crate) fn write_u64<W: Write>(value: &u64, writer: &mut W) -> Result<()> {
     writer.write_all(&value.to_be_bytes())

@@ -15,9 +15,6 @@ use crate::{
     TransferRef, ValidatorIndex, codec,
 };
 
-/// Precedes the state in a snapshot. It differs from the salt's marker and from any list's length.
-const SNAPSHOT_MARKER: [u8; 4] = [0xff, 0xff, 0xff, 0xfe];
-
 /// The governed limits of one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct IdLimits {
@@ -361,20 +358,5 @@ impl IdentityState {
             "delmora/v4/identity",
             &[&codec::encode_value(&(salt_seed, self))],
         )
-    }
-
-    /// Writes `state` ahead of the rest of a snapshot. `None` takes no bytes, as in protocol version 3.
-    pub(crate) fn write_prefix<W: Write>(state: Option<&Self>, writer: &mut W) -> io::Result<()> {
-        state.map_or(Ok(()), |state| (SNAPSHOT_MARKER, state).serialize(writer))
-    }
-
-    /// Reads what [`Self::write_prefix`] wrote. The returned reader continues with the rest.
-    pub(crate) fn read_prefix<R: Read>(reader: &mut R) -> io::Result<(Option<Self>, impl Read)> {
-        let (mut state, mut start) = (None, <[u8; 4]>::deserialize_reader(reader)?);
-        if start == SNAPSHOT_MARKER {
-            state = Some(Self::deserialize_reader(reader)?);
-            start = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        Ok((state, io::Cursor::new(start).chain(reader)))
     }
 }

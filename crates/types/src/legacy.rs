@@ -49,6 +49,26 @@ impl ProtocolVersion {
         self >= Self::V3
     }
 
+    /// Returns whether only a sample of the validators proposes in the first coin views (C7).
+    pub fn has_sampled_views(self) -> bool {
+        self >= Self::V3
+    }
+
+    /// Returns whether a leader reserves a view in its WAL before the slot is active (V7).
+    pub fn has_reservations(self) -> bool {
+        self >= Self::V4
+    }
+
+    /// Returns whether execution votes are gathered up to a quorum, instead of `f + 1`.
+    pub fn has_execution_quorum(self) -> bool {
+        self >= Self::V4
+    }
+
+    /// Returns whether a change can require a fault margin of its validator set.
+    pub fn has_fault_margins(self) -> bool {
+        self >= Self::V4
+    }
+
     /// Returns whether validators rank the regions by their reports (S9).
     pub fn has_leader_reports(self) -> bool {
         self >= Self::V4

@@ -3,9 +3,7 @@
 
 use std::io::{self, Read, Write};
 
-use borsh::BorshDeserialize;
-
-use crate::{Block, Hash};
+use crate::{Block, Hash, codec};
 
 /// No list is this long.
 const SALT_MARKER: [u8; 4] = [0xff; 4];
@@ -29,17 +27,10 @@ impl Block {
 
 /// Writes `salt` ahead of a list. `None` takes no bytes, which yields the encoding of protocol version 2.
 pub fn write_salt_prefix<W: Write>(salt: Option<Hash>, writer: &mut W) -> io::Result<()> {
-    salt.map_or(Ok(()), |salt| {
-        writer.write_all(&[&SALT_MARKER[..], &salt.0].concat())
-    })
+    codec::write_marked(SALT_MARKER, salt.as_ref(), writer)
 }
 
 /// Reads what [`write_salt_prefix`] wrote. The returned reader continues with the list.
 pub fn read_salt_prefix<R: Read>(reader: &mut R) -> io::Result<(Option<Hash>, impl Read)> {
-    let (mut salt, mut length) = (None, <[u8; 4]>::deserialize_reader(reader)?);
-    if length == SALT_MARKER {
-        salt = Some(Hash::deserialize_reader(reader)?);
-        length = BorshDeserialize::deserialize_reader(reader)?;
-    }
-    Ok((salt, io::Cursor::new(length).chain(reader)))
+    codec::read_marked(SALT_MARKER, reader)
 }

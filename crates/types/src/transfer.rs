@@ -223,12 +223,6 @@ impl<'a> TransferRef<'a> {
         self.get_undated_body() == other.get_undated_body()
     }
 
-    /// Returns whether `expires_at_ms` is set and before `timestamp_ms`.
-    #[inline]
-    pub fn is_expired_at(self, timestamp_ms: u64) -> bool {
-        (1..timestamp_ms).contains(&self.get_expires_at_ms())
-    }
-
     /// See [`TransferBody::debtor_account`].
     pub fn get_debtor_account(self) -> &'a str {
         self.read_text(0)

@@ -85,7 +85,7 @@ impl Submitter {
         if member.is_none()
             && candidates.len() >= MIN_TRANSFER_COUNT
             && self.pool.verifier.get_switch_slot().is_some()
-            && self.pool.verifier.get_genesis().get_protocol_version() > 1
+            && (self.pool.verifier.get_genesis().get_rules()).has_execution_summary()
         {
             // Transfers that are not at risk yet can have slightly earlier ids.
             let first_id_ms = first_id_ms

@@ -20,7 +20,7 @@ impl Instance {
             && self.current.reservation.is_none()
             && self.current.own_proposal.is_none()
             && self.is_open(context)
-            && context.get_committee(self.slot).get_protocol_version() >= 4
+            && (context.get_committee(self.slot).get_rules()).has_reservations()
         {
             let (slot, view) = (self.slot, self.view);
             context.log_signed(outbox, slot, Record::Reservation { slot, view });

@@ -526,7 +526,7 @@ impl<'a, 'b> Validator<'a, 'b> {
     fn check_batch(&self, batch: &Batch) -> Outcome {
         check_batch_size(batch)?;
         let latest = (self.membership.get_window().last()).expect("a window has a configuration");
-        match latest.get_protocol_version() >= 4
+        match latest.get_rules().has_permanent_ids()
             || batch.iter().all(|transfer| latest.can_decode(transfer))
         {
             true => Ok(()),

@@ -224,7 +224,7 @@ impl Operations {
 
 /// Returns half of the faults that the validator set of `change` tolerates, or 0 if it has none.
 fn compute_default_margin(change: &Change, in_force: &Configuration, status: &ChangeStatus) -> u32 {
-    if in_force.get_protocol_version() < 4
+    if !in_force.get_rules().has_fault_margins()
         || !change
             .operations
             .iter()

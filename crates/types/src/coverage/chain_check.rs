@@ -15,7 +15,7 @@ impl CoverageClaim {
         let rules = state.get_absence_rules();
         let first_id_ms = rules.and_then(|rules| rules.find_first_covered_ms(self.member));
         // No statement or import shows the ids of protocol version 1.
-        if genesis.get_protocol_version() == 1
+        if !genesis.get_rules().has_execution_summary()
             || first_id_ms.is_none_or(|time_ms| self.first_id_ms < time_ms)
             || self.after_slot >= self.last_slot
             || self.last_slot > state.get_link().slot

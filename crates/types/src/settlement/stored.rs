@@ -1,6 +1,5 @@
 //! The settlement state as a snapshot holds it, and the actions that change it (N3, N4).
 
-use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,8 +12,6 @@ use super::{MAX_CLOSED_CYCLE_COUNT, MAX_CURRENCY_COUNT};
 use crate::error::ensure;
 use crate::{Hash, MemberId, Result, Signature, Slot, codec};
 
-/// Precedes the state in a snapshot. It differs from the other markers and from any list's length.
-const SNAPSHOT_MARKER: [u8; 4] = [0xff, 0xff, 0xff, 0xfd];
 /// A closed cycle stays for at least one statement period, so that a stored state has its totals.
 const MIN_RETAINED_SLOT_COUNT: u64 = 64;
 
@@ -205,20 +202,5 @@ impl StoredSettlement {
         );
         oldest.is_settled = true;
         Ok(())
-    }
-
-    /// Writes `state` ahead of the rest of a snapshot. `None` takes no bytes.
-    pub(crate) fn write_prefix<W: Write>(state: Option<&Self>, writer: &mut W) -> io::Result<()> {
-        state.map_or(Ok(()), |state| (SNAPSHOT_MARKER, state).serialize(writer))
-    }
-
-    /// Reads what [`Self::write_prefix`] wrote. The returned reader continues with the rest.
-    pub(crate) fn read_prefix<R: Read>(reader: &mut R) -> io::Result<(Option<Self>, impl Read)> {
-        let (mut state, mut start) = (None, <[u8; 4]>::deserialize_reader(reader)?);
-        if start == SNAPSHOT_MARKER {
-            state = Some(Self::deserialize_reader(reader)?);
-            start = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        Ok((state, io::Cursor::new(start).chain(reader)))
     }
 }
