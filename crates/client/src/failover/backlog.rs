@@ -16,11 +16,14 @@ use super::timing::{
 use super::transfer_map::TransferMap;
 use super::window::Window;
 
-pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
+const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
 
 /// The limit on copies, and on resends in a late chain. A late response looks like a skipped request, and
 /// one copy that succeeds moves all others anyway.
 const MAX_COPIED_BYTES_PER_SLOT: f64 = 256_000.0;
+
+/// The search for the newest unsent transfer passes at most this many, which earlier canaries took.
+const MAX_SKIPPED_COUNT: usize = 256;
 
 struct Entry {
     byte_size: usize,
@@ -243,10 +246,9 @@ impl Backlog {
     }
 
     /// Returns the first transfer of the next request, if flow control permits one.
-    fn find_sendable(&self) -> Option<(Lane, &Entry)> {
+    fn find_sendable(&self) -> Option<(Lane, TransferId)> {
         let is_open = |(lane, _): &(Lane, _)| self.window.get_request_bytes(*lane) > 0;
-        let (lane, id) = self.queue.iter_heads().find(is_open)?;
-        Some((lane, &self.entries[id]))
+        self.queue.iter_heads().find(is_open)
     }
 
     /// Returns whether a transfer that has not expired waits for the window, or for the end of a pause.
@@ -258,13 +260,43 @@ impl Backlog {
 
     /// Returns when that transfer was submitted.
     pub fn find_sendable_time(&self) -> Option<Time> {
-        self.find_sendable().map(|(_, entry)| entry.submitted_at)
+        self.find_sendable()
+            .map(|(_, id)| self.entries[id].submitted_at)
     }
 
-    /// Returns whether that transfer is timely and was never sent.
-    pub fn is_next_transfer_new(&self) -> bool {
-        self.find_sendable()
-            .is_some_and(|(lane, entry)| lane == Lane::Timely && entry.waiting_since.is_none())
+    /// Returns that transfer if it is timely and was never sent.
+    pub fn find_next_new_transfer(&self) -> Option<TransferId> {
+        let (lane, id) = self.find_sendable()?;
+        (lane == Lane::Timely && self.entries[id].waiting_since.is_none()).then_some(id)
+    }
+
+    /// Returns the newest transfer that is timely and was never sent. Refused transfers can precede it for ever.
+    pub fn find_newest_transfer(&self) -> Option<TransferId> {
+        let mut ids = ((0..self.transfer_count).rev().map(TransferId)).take(MAX_SKIPPED_COUNT);
+        ids.find(|id| self.queue.is_timely(*id) && self.entries[*id].waiting_since.is_none())
+    }
+
+    /// Sends the queued transfer `id` to `endpoint` alone. The active validator is not responsible for it before `timeout` has passed.
+    pub fn send_canary(
+        &mut self,
+        endpoint: EndpointIndex,
+        id: TransferId,
+        timeout: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let entry = (self.entries.get_mut(id)).expect("queued transfers are unresolved");
+        let min_queued_at = outbox.now.saturating_sub(self.timing.slot_interval);
+        let queued_at = entry.submitted_at.max(min_queued_at);
+        let resend_at = queued_at + timeout;
+        entry.waiting_since = Some(resend_at);
+        self.queue.remove_transfer(id, entry.deadline);
+        self.queue.set_time(outbox.now);
+        let role = Role::Canary {
+            resend_at,
+            queued_at,
+        };
+        self.send_submission(endpoint, vec![id], role, outbox.now, outbox);
+        outbox.poll_timer(resend_at);
     }
 
     /// Queues those of `transfers` that are unresolved.
@@ -303,15 +335,15 @@ impl Backlog {
         self.queue_transfers(transfers);
     }
 
-    /// Removes up to `max_count` transfers from the queue. Those that are sent for the first time
+    /// Removes the transfers of one request from the queue. Those that are sent for the first time
     /// wait since their submission, but not since before `min_waiting_since`.
-    pub fn take_queued(&mut self, max_count: usize, min_waiting_since: Time) -> Vec<TransferId> {
+    pub fn take_queued(&mut self, min_waiting_since: Time) -> Vec<TransferId> {
         let (lane, _) = self
             .find_sendable()
             .expect("flow control permits a request");
         let max_bytes = self.window.get_request_bytes(lane);
         let (mut transfers, mut byte_count) = (Vec::new(), 0);
-        while transfers.len() < max_count
+        while transfers.len() < MAX_REQUEST_TRANSFER_COUNT
             && byte_count < max_bytes
             && let Some(id) = self.queue.pop_transfer(lane)
         {

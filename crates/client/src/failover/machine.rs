@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use delmora_types::api::FlowState;
 
-use super::backlog::{Backlog, MAX_REQUEST_TRANSFER_COUNT, Referral, Role, Submission};
+use super::backlog::{Backlog, Referral, Role, Submission};
 use super::backoff::Backoff;
 use super::message::{
     AbandonReason, Action, Counters, EndpointIndex, Failure, HOME, RequestId, Response, Time,
@@ -454,6 +454,10 @@ impl Failover {
             let is_blocked =
                 (self.backlog).is_blocked(is_window_stated && now < self.overload_backoff.ends_at);
             self.backlog.window.record_usage(now, is_blocked);
+            // Otherwise a validator could prevent every comparison by keeping its window closed.
+            let is_held =
+                is_blocked && (is_window_stated || self.backlog.window.is_backlogged(now));
+            while is_held && self.try_send_canary(self.backlog.find_newest_transfer()) {}
             if !self.poll_route() {
                 break;
             }
@@ -539,26 +543,23 @@ impl Failover {
         Some(send_at.max(self.overload_backoff.ends_at))
     }
 
+    /// Sends `transfer` as a canary if one is due, and returns whether it did.
+    fn try_send_canary(&mut self, transfer: Option<TransferId>) -> bool {
+        let start_canary = |id| Some((self.selector.start_canary(self.outbox.now)?, id));
+        let Some((endpoint, id)) = transfer.and_then(start_canary) else {
+            return false;
+        };
+        let timeout = self.selector.get_stall_timeout();
+        (self.backlog).send_canary(endpoint, id, timeout, &mut self.outbox);
+        true
+    }
+
     fn send_queued(&mut self, planned_wake_at: Time) {
         let (now, slot_interval) = (self.outbox.now, self.timing.slot_interval);
         while let Some(send_at) = self.find_send_time()
             && self.outbox.poll_timer(send_at)
         {
-            if self.backlog.is_next_transfer_new()
-                && let Some(endpoint) = self.selector.start_canary(now)
-            {
-                // The active validator is not responsible for this transfer before `resend_at`.
-                let queued_at = self.backlog.find_sendable_time().unwrap_or(now);
-                let queued_at = queued_at.max(now.saturating_sub(slot_interval));
-                let resend_at = queued_at + self.selector.get_stall_timeout();
-                let transfers = self.backlog.take_queued(1, resend_at);
-                let role = Role::Canary {
-                    resend_at,
-                    queued_at,
-                };
-                self.backlog
-                    .send_submission(endpoint, transfers, role, now, &mut self.outbox);
-                self.outbox.poll_timer(resend_at);
+            if self.try_send_canary(self.backlog.find_next_new_transfer()) {
                 continue;
             }
             // Only a timer's lateness predicts that of the next send time.
@@ -567,10 +568,7 @@ impl Failover {
             } else {
                 now
             };
-            let transfers = self.backlog.take_queued(
-                MAX_REQUEST_TRANSFER_COUNT,
-                now.saturating_sub(slot_interval),
-            );
+            let transfers = self.backlog.take_queued(now.saturating_sub(slot_interval));
             let (endpoint, role) = (
                 self.selector.get_active_endpoint(),
                 Role::Active { is_copied: false },

@@ -92,6 +92,11 @@ impl SendQueue {
         }
     }
 
+    /// Returns whether transfer `id` is in the timely lane, and was not queued after a later one.
+    pub fn is_timely(&self, id: TransferId) -> bool {
+        self.timely.ascending.get(id).is_some()
+    }
+
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
         while let Some((id, first)) = self.timely.get_first()

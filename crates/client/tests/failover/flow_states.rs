@@ -133,6 +133,18 @@ fn a_validator_that_states_too_small_a_window_is_left_without_a_resubmission() {
     assert!(max_ms <= 2500, "{max_ms}");
 }
 
+/// KB450. No canary is sent while the backlog of the halt may last, and afterwards the window is closed.
+#[test]
+fn a_slow_validator_that_keeps_its_window_closed_is_left() {
+    let mut network = Network::start("aab", 1);
+    network.is_halted = true;
+    network.run_for(2500);
+    network.is_halted = false;
+    network.behaviors[HOME] = Behavior::LimitingRate(20_000, 100);
+    network.run_for(6000);
+    assert_ne!(network.failover.get_active_endpoint(), HOME);
+}
+
 #[test]
 fn a_bank_leaves_an_isolated_region_as_soon_as_it_is_told() {
     for interval_ms in INTERVALS_MS {

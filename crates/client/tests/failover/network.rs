@@ -29,6 +29,8 @@ pub enum Behavior {
     ClaimingProgress,
     /// Works, but states a window of this many bytes.
     StatingWindow(usize),
+    /// States a window of `.0` bytes, and seals only its oldest `.1` transfers in each slot.
+    LimitingRate(usize, usize),
     /// Finalizes each slot this many milliseconds late.
     Lagging(u64),
     /// Seals only in one of this many slots.
@@ -251,6 +253,7 @@ impl Network {
                 Behavior::Honest
                 | Behavior::Lagging(_)
                 | Behavior::Throttling
+                | Behavior::LimitingRate(..)
                 | Behavior::StatingWindow(_) => true,
                 Behavior::Intermittent(period) => (self.now_ms / SLOT_MS).is_multiple_of(period),
                 Behavior::Censoring(excluded) | Behavior::Answering(_, Some(excluded)) => {
@@ -260,6 +263,7 @@ impl Network {
             };
             let capacity = match behavior {
                 Behavior::Throttling => 1,
+                Behavior::LimitingRate(_, transfer_count) => transfer_count,
                 _ => self.batch_capacity,
             };
             for id in self.unsealed[endpoint]
@@ -331,7 +335,9 @@ impl Network {
         };
         FlowState {
             window_bytes: Some(match behavior {
-                Behavior::StatingWindow(byte_count) => byte_count,
+                Behavior::StatingWindow(byte_count) | Behavior::LimitingRate(byte_count, _) => {
+                    byte_count
+                }
                 _ => 4 * self.batch_capacity.min(5000) * self.transfer_bytes + 8000,
             }),
             progress: Some(Progress {
