@@ -88,6 +88,14 @@ impl Selector {
             && active_latency > self.timing.get_equivalent_latency(canary.latency)
     }
 
+    /// A slow validator must not set its own stall timeout, or how long it keeps its transfers once it is left.
+    /// A backlog's receipts come in bursts, though, and a false stall would resend all of it.
+    fn limit_latency(&mut self, canary_latency: Duration) {
+        if !self.is_backlogged {
+            self.latency = self.latency.min(canary_latency);
+        }
+    }
+
     /// Records that `endpoint` finalized a canary of `queued_at`. Returns whether to return to the home
     /// validator, because it was about as fast as the active one.
     pub fn record_canary(
@@ -105,11 +113,7 @@ impl Selector {
             latency,
         };
         if self.is_canary_faster(now, &canary, self.get_current_latency(longest_wait)) {
-            // A slow validator must not set its own stall timeout. A backlog's receipts come in bursts,
-            // though, and a false stall would resend all of it.
-            if !self.is_backlogged {
-                self.latency = self.latency.min(latency);
-            }
+            self.limit_latency(latency);
             self.route.fast_canary.get_or_insert(canary);
         }
         endpoint == HOME
@@ -125,8 +129,14 @@ impl Selector {
         let latency = now.saturating_sub(queued_at);
         (self.route.last_latency, self.latency) =
             (latency, estimate_latency(self.latency, latency));
-        let canary = (self.route.fast_canary).take_if(|canary| canary.queued_at <= queued_at)?;
-        self.is_canary_faster(now, &canary, latency)
-            .then_some(canary.endpoint)
+        let canary = self.route.fast_canary.take()?;
+        // While it finalizes transfers from before the canary, the later ones have already waited this long.
+        let later_latency = now.saturating_sub(queued_at.max(canary.queued_at));
+        if !self.is_canary_faster(now, &canary, later_latency) {
+            self.route.fast_canary = (queued_at < canary.queued_at).then_some(canary);
+            return None;
+        }
+        self.limit_latency(canary.latency);
+        Some(canary.endpoint)
     }
 }
