@@ -47,6 +47,14 @@ def encode_directory_entry(member: Json) -> bytes:
     return data
 
 
+def encode_optional_keys(owners: list[Json], number_name: str, number_length: int, key_name: str) -> bytes:
+    return b"".join(
+        owner[number_name].to_bytes(number_length) + bytes.fromhex(owner[key_name])
+        for owner in owners
+        if key_name in owner
+    )
+
+
 def encode_network_fields(document: Json) -> bytes:
     data = PARAMETERS.pack(*(document["parameters"][name] for name in PARAMETER_NAMES))
     if (quota := document["parameters"].get("permanent_id_quota")) is not None:
@@ -60,8 +68,12 @@ def encode_network_fields(document: Json) -> bytes:
     data += len(document["members"]).to_bytes(4)
     for member in document["members"]:
         data += member["id"].to_bytes(4) + bytes.fromhex(member["public_key"])
-    if entries := b"".join(map(encode_directory_entry, document["members"])):
-        data += compute_hash(encode_text("delmora/v4/directory", 1) + entries)
+    for domain, entries in (
+        ("delmora/v4/directory", b"".join(map(encode_directory_entry, document["members"]))),
+        ("delmora/v4/previous-keys", encode_optional_keys(document["members"], "id", 4, "previous_key")),
+    ):
+        if entries:
+            data += compute_hash(encode_text(domain, 1) + entries)
     return data
 
 
@@ -105,7 +117,7 @@ class Configuration:
         self.validator_keys = {v["index"]: bytes.fromhex(v["public_key"]) for v in document["validators"]}
         self.members: list[int] = [member["id"] for member in document["members"]]
         self.debtor_keys = {
-            member["id"]: bytes.fromhex(member["public_key"])
+            member["id"]: [bytes.fromhex(member[name]) for name in ("public_key", "previous_key") if name in member]
             for member in document["members"]
             if not member.get("is_suspended")
         }
@@ -172,8 +184,8 @@ class Configuration:
         domain, payload = Domain.TRANSFER, body
         if bundle:
             domain, payload, signature = Domain.BUNDLE, bundle.encode_payload(), bundle.signature
-        public_key = self.debtor_keys.get(int.from_bytes(body[:4]))
-        return is_valid_signature(public_key, self.encode_signed_message(domain, payload), signature)
+        keys = self.debtor_keys.get(int.from_bytes(body[:4]), [])
+        return any(is_valid_signature(key, self.encode_signed_message(domain, payload), signature) for key in keys)
 
     def get_required_signer_count(self, domain: Domain) -> int:
         """The checker accepts attestations only of absences."""

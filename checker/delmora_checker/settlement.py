@@ -26,6 +26,7 @@ OPERATION_FIELDS: list[tuple[int | str | tuple[int], ...]] = [
     (4,),
     ("texts",),
     (36, "texts"),
+    (36,),
 ]
 SET_AGENT_TAG, SET_ENFORCEMENT_TAG, SET_SCHEDULE_TAG = 11, 12, 13
 

@@ -60,7 +60,7 @@ fn check_members(
         [None, _] => format!("debtor_member {debtor} does not exist"),
         [_, None] => format!("creditor_member {creditor} does not exist"),
         [Some(info), _] if info.is_suspended => format!("debtor_member {debtor} is suspended"),
-        [Some(info), _] if info.public_key != key.get_public_key() => {
+        [Some(info), _] if !info.has_key(key.get_public_key()) => {
             format!("secret_key is not the key of debtor_member {debtor}")
         }
         _ => return Ok(()),

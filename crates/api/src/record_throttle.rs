@@ -24,7 +24,8 @@ impl RecordThrottle {
         let author = match *record {
             GovernanceRecord::Change { .. } => Author::Quorum,
             GovernanceRecord::Settlement { .. } => Author::SettlementAgent,
-            GovernanceRecord::Suspension { member, .. } => Author::Member(member),
+            GovernanceRecord::Suspension { member, .. }
+            | GovernanceRecord::KeyRetirement { member, .. } => Author::Member(member),
             GovernanceRecord::Validator { validator, .. }
             | GovernanceRecord::PostDatedTimes { validator, .. } => Author::Validator(validator),
             GovernanceRecord::Leaders { report, .. } => Author::Validator(report.validator),

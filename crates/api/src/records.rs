@@ -121,7 +121,7 @@ fn check_key_replacement(
             } if *owner == id => Some(public_key),
             _ => None,
         });
-    if new_key.is_some_and(|key| *key != member.public_key) {
+    if new_key.is_some_and(|key| !member.has_key(*key)) {
         return Ok(());
     }
     let reason = format!(
@@ -160,10 +160,8 @@ fn check_limits(
 ) -> Result<(), ApiError> {
     if let GovernanceRecord::Change { change, .. } = record {
         for operation in &change.operations {
-            if let Operation::AddMember { id, public_key }
-            | Operation::SetMemberKey { id, public_key } = operation
-            {
-                check_unused_key(state, tip.get_governance(), *id, public_key)?;
+            if let Some((id, public_key)) = operation.get_member_key() {
+                check_unused_key(state, tip.get_governance(), id, &public_key)?;
             }
             if let Operation::ResumeMember { id } = *operation {
                 check_key_replacement(tip.get_governance().get_latest(), change, id)?;

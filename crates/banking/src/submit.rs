@@ -80,7 +80,7 @@ fn find_valid_key(network: &Network, member: MemberId) -> Result<&SigningKey> {
     );
     let cause = match configuration.find_member(member) {
         Some(info) if info.is_suspended => format!("member {member} is suspended"),
-        Some(info) if info.public_key == secret_key.get_public_key() => return Ok(secret_key),
+        Some(info) if info.has_key(secret_key.get_public_key()) => return Ok(secret_key),
         _ => format!("key_file is not the key of member {member}"),
     };
     bail!(OutcomeOpen(format!(

@@ -68,6 +68,13 @@ impl Proposal {
         Ok(())
     }
 
+    /// Like [`Self::set_member_key`], but the member's present key stays valid until it retires it.
+    pub fn rotate_member_key(&mut self, path: &Path) -> Result<()> {
+        let MemberEntry { id, public_key } = self.load_member_entry(path)?;
+        (self.change.operations).push(Operation::RotateMemberKey { id, public_key });
+        Ok(())
+    }
+
     fn load_member_entry(&mut self, path: &Path) -> Result<MemberEntry> {
         let entry: Signed<MemberEntry> = load_json(path)?;
         entry
@@ -124,7 +131,8 @@ impl Proposal {
         for operation in &self.change.operations {
             let (public_key, result) = match operation {
                 &(Operation::AddMember { id, public_key }
-                | Operation::SetMemberKey { id, public_key }) => {
+                | Operation::SetMemberKey { id, public_key }
+                | Operation::RotateMemberKey { id, public_key }) => {
                     let entry = self
                         .member_entries
                         .iter()

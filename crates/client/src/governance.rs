@@ -11,7 +11,8 @@ use std::collections::btree_map::{BTreeMap, Entry};
 
 use delmora_types::api::{ChangeStatus, IdentityUsage, RecordRequest, Status};
 use delmora_types::governance::{
-    Change, GovernanceRecord, Operation, ValidatorAction, build_suspension_message,
+    Change, GovernanceRecord, Operation, ValidatorAction, build_retirement_message,
+    build_suspension_message,
 };
 use delmora_types::{
     Configuration, Hash, MemberKey, SecretKey, SignatureSet, Slot, ToSigningKey, ValidatorIndex,
@@ -264,6 +265,35 @@ impl Client {
             })
         };
         self.apply_operation(Operation::SuspendMember { id: key.id }, build_record)
+            .await
+    }
+
+    /// Revokes the previous key of the member whose new key is `key`, and returns the proved configuration
+    /// since which `key` is its only one.
+    pub async fn retire_previous_key(
+        &self,
+        key: &MemberKey<impl ToSigningKey>,
+    ) -> Result<Vec<Activation>, Error> {
+        let (member, secret_key) = (key.id, key.secret_key.to_signing_key());
+        let (configuration, public_key) = (
+            self.fetch_configuration().await?,
+            secret_key.get_public_key(),
+        );
+        // Before the rotation is in force, no program can have switched to the new key.
+        if (configuration.find_member(member)).is_none_or(|info| info.public_key != public_key) {
+            return Err(Error::RecordRefused(format!(
+                "{public_key} is not the newest key of member {member} in configuration {}; retire the previous key with the new one, once that is in force",
+                configuration.get_number()
+            )));
+        }
+        let message = build_retirement_message(&configuration.get_network_id(), member);
+        let signature = sign_record(&secret_key, message).await?;
+        let record = GovernanceRecord::KeyRetirement { member, signature };
+        let operation = Operation::SetMemberKey {
+            id: member,
+            public_key,
+        };
+        self.apply_operation(operation, |_| std::future::ready(Ok(record.clone())))
             .await
     }
 

@@ -46,9 +46,7 @@ impl Committee {
     /// S2: returns whether `batch` is valid here, given that it is valid under `verified`.
     pub(crate) fn accepts_batch(&self, batch: &Batch, verified: &Configuration) -> bool {
         self.get_number() == verified.get_number()
-            || batch
-                .iter()
-                .all(|transfer| self.accepts_transfer(transfer, verified))
+            || (self.iter_invalid_transfers(batch.iter(), verified).next()).is_none()
     }
 
     /// Returns whether this release implements the protocol version.

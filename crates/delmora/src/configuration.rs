@@ -24,7 +24,9 @@ pub enum Command {
     /// Submits a proposal with a quorum of approvals, and waits for the proof that it is in force.
     Submit(submit::SubmitArguments),
     /// Suspends a member with its own key, without approvals. Only operators can resume it.
-    Suspend(submit::SuspendArguments),
+    Suspend(submit::MemberArguments),
+    /// Revokes a member's previous key after --rotate-member-key, with its new key and without approvals.
+    RetireKey(submit::MemberArguments),
     /// Changes a validator's peer address with its own key, without approvals, at most once a day.
     SetAddress(submit::AddressArguments),
     /// Rebuilds configuration proofs that every validator has lost, from all blocks of one data directory.
@@ -38,6 +40,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Approve(arguments) => approve::run_command(arguments),
         Command::Submit(arguments) => submit::run_submit(arguments),
         Command::Suspend(arguments) => submit::run_suspend(arguments),
+        Command::RetireKey(arguments) => submit::run_retire_key(arguments),
         Command::SetAddress(arguments) => submit::run_set_address(arguments),
         Command::RebuildProofs(arguments) => rebuild::run_command(arguments),
     }

@@ -112,7 +112,7 @@ impl Gateway {
     pub(crate) fn check_keys(&self) -> Result<(), String> {
         let (directory, member) = (self.get_directory(), self.member);
         let info = directory.configuration.find_member(member);
-        if info.is_none_or(|info| info.public_key != self.secret_key.get_public_key()) {
+        if info.is_none_or(|info| !info.has_key(self.secret_key.get_public_key())) {
             return Err(format!(
                 "the signing key is not that of member {member} in the latest configuration"
             ));

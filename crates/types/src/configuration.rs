@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coin::CoinKeys;
 use crate::error::{check_range, ensure};
-use crate::member_info::{MemberInfo, check_distinct_agent_ids, compute_directory_hash};
+use crate::member_info::{MemberInfo, check_distinct_agent_ids};
 use crate::search::find_sorted_index;
 use crate::{
     CoinPublicKey, Hash, MemberId, Parameters, ProtocolVersion, PublicKey, Result, Slot,
@@ -202,6 +202,11 @@ impl Configuration {
             "members",
             "a genesis has no suspended member"
         );
+        ensure!(
+            members.iter().all(|member| member.previous_key.is_none()),
+            "previous_key",
+            "a genesis has none"
+        );
         let mut contents = ConfigurationContents {
             number: 0,
             first_slot: Slot(1),
@@ -296,21 +301,6 @@ impl Configuration {
     /// Returns whether `member` has a directory entry, without which no gateway pays for it.
     pub fn has_gateway(&self, member: MemberId) -> bool {
         (self.find_member(member)).is_some_and(|info| info.directory.is_some())
-    }
-
-    /// Returns whether `member` has the same key and suspension in `other`.
-    pub fn has_same_signer(&self, member: MemberId, other: &Self) -> bool {
-        let get_signer = |info: &MemberInfo| (info.public_key, info.is_suspended);
-        self.find_member(member).map(get_signer) == other.find_member(member).map(get_signer)
-    }
-
-    /// S2: returns whether `transfer` is valid under this configuration, given that it is valid under `verified`.
-    pub fn accepts_transfer(&self, transfer: TransferRef<'_>, verified: &Self) -> bool {
-        let debtor = transfer.get_debtor_member();
-        self.get_number() == verified.get_number()
-            || (self.has_same_signer(debtor, verified)
-                && self.can_decode(transfer)
-                && self.find_member(transfer.get_creditor_member()).is_some())
     }
 
     /// Returns whether the protocol version has the encoding of `transfer`: markers need version 4.
@@ -480,10 +470,23 @@ fn encode_contents(
         bytes.extend(member.id.0.to_be_bytes());
         bytes.extend(member.public_key.0);
     }
-    bytes.extend(
-        compute_directory_hash(members)
-            .into_iter()
-            .flat_map(|hash| hash.0),
-    );
+    let previous_keys =
+        (members.iter()).filter_map(|member| Some((member.id, member.previous_key?)));
+    let entries =
+        (members.iter()).filter_map(|member| Some((member.id, member.directory.as_ref()?)));
+    let hashes = [
+        compute_optional_hash("delmora/v4/directory", entries),
+        compute_optional_hash("delmora/v4/previous-keys", previous_keys),
+    ];
+    bytes.extend(hashes.into_iter().flatten().flat_map(|hash| hash.0));
     bytes
+}
+
+/// Returns `None` without `entries`, so that a configuration without them keeps its hash.
+fn compute_optional_hash(
+    domain: &str,
+    entries: impl Iterator<Item = impl BorshSerialize>,
+) -> Option<Hash> {
+    let bytes = Vec::from_iter(entries.flat_map(|entry| codec::encode_value(&entry)));
+    (!bytes.is_empty()).then(|| Hash::compute_in_domain(domain, &[&bytes]))
 }

@@ -19,7 +19,9 @@ pub use history::{ConfigurationHistory, TrustedConfiguration};
 pub use leader_report::{LeaderObservation, LeaderReport};
 pub use participant::Participant;
 pub use post_dated_times::PostDatedTimes;
-pub use record::{GovernanceRecord, ValidatorAction, build_suspension_message};
+pub use record::{
+    GovernanceRecord, ValidatorAction, build_retirement_message, build_suspension_message,
+};
 pub use state::Governance;
 pub(crate) use state::GovernanceSnapshot;
 pub use validator_change::ValidatorChange;

@@ -50,6 +50,7 @@ pub mod pem;
 mod post_dated;
 mod primitives;
 mod receipt;
+mod revalidation;
 pub mod salt;
 mod schema;
 mod search;

@@ -176,8 +176,8 @@ pub(super) async fn check_effect(context: Context, body: Body) -> Result<Respons
 /// Submit a record
 ///
 /// The answer is 422, with the cause, if the next slot would skip the record. An accepted record is not
-/// stored: send it again until it is executed. A member may submit only its own suspension, and an
-/// auditor only a record of the settlement agent.
+/// stored: send it again until it is executed. A member may submit only its own suspension or key
+/// retirement, and an auditor only a record of the settlement agent.
 #[utoipa::path(
     post,
     path = "/v1/configuration/records",
@@ -190,9 +190,11 @@ pub(super) async fn submit_record(context: Context, body: Body) -> Result<Respon
     let job = move |state: &State| {
         let request = decode_json(&body)?;
         match (roles.check_audience(Audience::Operator), &request) {
-            (Err(_), RecordRequest::Suspension { member, .. }) => {
-                roles.check_submit_access(*member)
-            }
+            (
+                Err(_),
+                RecordRequest::Suspension { member, .. }
+                | RecordRequest::KeyRetirement { member, .. },
+            ) => roles.check_submit_access(*member),
             (_, RecordRequest::Settlement { .. }) => {
                 roles.check_audience(Audience::AuditorOrOperator)
             }

@@ -66,7 +66,9 @@ fn describe_member(id: MemberId, baseline: &Baseline) -> String {
             } else {
                 "active"
             };
-            format!(" (now {state}, with key {})", info.public_key)
+            let previous =
+                (info.previous_key).map_or(String::new(), |key| format!(" and previous key {key}"));
+            format!(" (now {state}, with key {}{previous})", info.public_key)
         }
         None => ABSENCE_NOTE.to_owned(),
     });
@@ -133,6 +135,10 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
         ),
         Operation::SetMemberKey { id, public_key } => format!(
             "Revoke the key of {} and give it the key {public_key}.",
+            describe_member(*id, baseline)
+        ),
+        Operation::RotateMemberKey { id, public_key } => format!(
+            "Give {} the new key {public_key}. Its present key is NOT revoked: it pays until the member retires it.",
             describe_member(*id, baseline)
         ),
         Operation::AddValidator {

@@ -25,7 +25,9 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
     };
     let parameters = configuration.get_parameters();
     match operation {
-        Operation::AddMember { id, public_key } | Operation::SetMemberKey { id, public_key } => {
+        Operation::SetMemberKey { id, public_key } => (configuration.find_member(*id))
+            .is_some_and(|member| member.iter_keys().eq([*public_key])),
+        Operation::AddMember { id, public_key } | Operation::RotateMemberKey { id, public_key } => {
             configuration
                 .find_member(*id)
                 .is_some_and(|member| member.public_key == *public_key)
@@ -79,7 +81,10 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
 fn is_overridden(operation: &Operation, later: &Operation) -> bool {
     use Operation::*;
     match (operation, later) {
-        (AddMember { id, .. } | SetMemberKey { id, .. }, SetMemberKey { id: later_id, .. })
+        (
+            AddMember { id, .. } | SetMemberKey { id, .. } | RotateMemberKey { id, .. },
+            SetMemberKey { id: later_id, .. } | RotateMemberKey { id: later_id, .. },
+        )
         | (SetDirectoryEntry { id, .. }, SetDirectoryEntry { id: later_id, .. })
         | (SuspendMember { id }, ResumeMember { id: later_id })
         | (ResumeMember { id }, SuspendMember { id: later_id }) => id == later_id,
@@ -107,7 +112,7 @@ pub(crate) fn list_configurations(verifier: &ProofVerifier) -> Vec<Configuration
 
 /// Returns a lower bound of the number of changes that brought the consecutive `configurations`.
 ///
-/// A suspension and a new address need no change. One change can bring two configurations, of which
+/// A suspension, a key retirement and a new address need no change. One change can bring two configurations, of which
 /// the second has only its validator set (G4).
 pub(super) fn count_proved_changes(configurations: &[Configuration]) -> u64 {
     let (mut set_count, mut other_count) = (0, 0);

@@ -45,6 +45,10 @@ struct Operations {
     /// Revokes members' keys, and gives them the keys of these entries.
     #[arg(long, value_name = "ENTRY", num_args = 1..)]
     set_member_key: Vec<PathBuf>,
+    /// Gives members the keys of these entries, for a planned change. Their present keys stay valid
+    /// until they run `configuration retire-key`. It needs protocol version 4 in force.
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    rotate_member_key: Vec<PathBuf>,
     /// Stops members from sending.
     #[arg(long, value_name = "ID", num_args = 1..)]
     suspend_member: Vec<u32>,
@@ -160,6 +164,7 @@ impl Operations {
         self.set_member_key
             .iter()
             .try_for_each(|path| proposal.set_member_key(path))?;
+        (self.rotate_member_key.iter()).try_for_each(|path| proposal.rotate_member_key(path))?;
         self.add_validator
             .iter()
             .try_for_each(|path| proposal.add_validator(path))?;

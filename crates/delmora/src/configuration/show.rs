@@ -158,8 +158,11 @@ fn describe_configuration(configuration: &Configuration) -> Vec<String> {
     }
     for info in configuration.get_members() {
         let state = if info.is_suspended { ", suspended" } else { "" };
+        let previous = (info.previous_key).map_or(String::new(), |key| {
+            format!(", previous key {key} still valid")
+        });
         lines.push(format!(
-            "member {}: key {}{state}",
+            "member {}: key {}{previous}{state}",
             info.id, info.public_key
         ));
         if let Some(entry) = &info.directory {

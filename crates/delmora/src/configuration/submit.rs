@@ -1,4 +1,4 @@
-//! `delmora configuration submit`, `suspend` and `set-address`.
+//! `delmora configuration submit`, `suspend`, `retire-key` and `set-address`.
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -47,8 +47,8 @@ pub struct SubmitArguments {
 }
 
 #[derive(clap::Args)]
-pub struct SuspendArguments {
-    /// The member to suspend, whose key the config file or the devnet has.
+pub struct MemberArguments {
+    /// The member, whose key the config file or the devnet has.
     #[arg(long, value_name = "ID")]
     member: u32,
     #[command(flatten)]
@@ -180,7 +180,7 @@ async fn check_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
     Ok(())
 }
 
-pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
+pub fn run_suspend(arguments: MemberArguments) -> Result<()> {
     let (network, member) = (
         arguments.network.load_network()?,
         MemberId(arguments.member),
@@ -188,6 +188,14 @@ pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
     let key = network.find_member_key(member)?;
     print_activations(&network, 0, async |client| {
         Ok(client.suspend_member(key).await?)
+    })
+}
+
+pub fn run_retire_key(arguments: MemberArguments) -> Result<()> {
+    let network = arguments.network.load_network()?;
+    let key = network.find_member_key(MemberId(arguments.member))?;
+    print_activations(&network, 0, async |client| {
+        Ok(client.retire_previous_key(key).await?)
     })
 }
 

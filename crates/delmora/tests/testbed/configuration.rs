@@ -18,11 +18,11 @@ use crate::local_network::LocalNetwork;
 use crate::operators::*;
 use crate::support::*;
 
-const PAY: &str =
+pub const PAY: &str =
     "transfer submit --to 1 --amount 1 --currency EUR --receipts receipts.jsonl --config";
 
 /// Returns a client with the endpoints of `member.toml` that knows only the genesis.
-fn start_client(runtime: &Runtime, path: &Path) -> Client {
+pub fn start_client(runtime: &Runtime, path: &Path) -> Client {
     let (network, _guard) = (
         Network::from_config_file(&path.join("member.toml")).unwrap(),
         runtime.enter(),
@@ -36,7 +36,7 @@ fn start_client(runtime: &Runtime, path: &Path) -> Client {
 
 /// Exit status 3, because an earlier run with the same key may have paid.
 #[track_caller]
-fn assert_key_is_refused(path: &Path, expected: &str) {
+pub fn assert_key_is_refused(path: &Path, expected: &str) {
     let output = build_command(path, &add_new_id(&format!("{PAY} member.toml")))
         .output()
         .unwrap();

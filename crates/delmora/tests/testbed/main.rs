@@ -11,6 +11,7 @@ mod flood;
 mod full_disk;
 mod hardware_keys;
 mod host_faults;
+mod key_changes;
 mod lagging_endpoints;
 mod local_network;
 mod lying_source;

@@ -294,8 +294,12 @@ pub(super) fn select_invalid(
     other: &Configuration,
     verified: &Configuration,
 ) -> Selection {
-    match other.get_number() == verified.get_number() {
-        true => Selection::default(),
-        false => queued.select_transfers(|transfer| !other.accepts_transfer(transfer, verified)),
+    let mut invalid = Selection::default();
+    if other.get_number() != verified.get_number() {
+        let indexes = Vec::from_iter(queued.get_selection().iter());
+        let transfers = indexes.iter().map(|index| queued.run.get_transfer(*index));
+        (other.iter_invalid_transfers(transfers, verified))
+            .for_each(|position| invalid.insert(indexes[position]));
     }
+    invalid
 }

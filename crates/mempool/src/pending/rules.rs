@@ -58,7 +58,7 @@ pub(super) fn is_outdated(
     // Version 4 confines a dated id to its range.
     let range_ms = (key.get_range_ms(new.get_parameters().get_deduplication_window_ms()))
         .filter(|_| old.get_protocol_version() != new.get_protocol_version());
-    !old.has_same_signer(key.debtor_member, new)
+    !new.keeps_signer(key.debtor_member, old)
         || range_ms
             .is_some_and(|range_ms| change_ms < *range_ms.start() || *range_ms.end() < deadline_ms)
 }

@@ -119,6 +119,11 @@ pub enum RecordRequest {
         change_count: u64,
         signature: Signature,
     },
+    /// A member revokes its previous key.
+    KeyRetirement {
+        member: MemberId,
+        signature: Signature,
+    },
     /// A validator changes its own address.
     SetAddress {
         validator: ValidatorIndex,
@@ -160,6 +165,9 @@ impl RecordRequest {
                 last_slot,
                 signature,
             },
+            GovernanceRecord::KeyRetirement { member, signature } => {
+                Self::KeyRetirement { member, signature }
+            }
             GovernanceRecord::Validator { .. }
             | GovernanceRecord::PostDatedTimes { .. }
             | GovernanceRecord::Leaders { .. } => {
@@ -187,6 +195,9 @@ impl From<RecordRequest> for GovernanceRecord {
             },
             RecordRequest::Settlement { record, signature } => {
                 Self::Settlement { record, signature }
+            }
+            RecordRequest::KeyRetirement { member, signature } => {
+                Self::KeyRetirement { member, signature }
             }
             RecordRequest::SetAddress {
                 validator,

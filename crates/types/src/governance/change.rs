@@ -47,7 +47,7 @@ pub enum Operation {
     SuspendMember { id: MemberId },
     /// Lets a suspended member send again.
     ResumeMember { id: MemberId },
-    /// Replaces a member's key.
+    /// Revokes a member's keys, apart from `public_key`, which becomes its only one.
     SetMemberKey { id: MemberId, public_key: PublicKey },
     /// Adds a validator under the next unused index.
     AddValidator {
@@ -102,6 +102,9 @@ pub enum Operation {
         encryption_key: EncryptionKey,
         agent_ids: Vec<String>,
     },
+    /// From protocol version 4 on, gives a member with one key a new one. Its present key stays valid
+    /// as `previous_key`.
+    RotateMemberKey { id: MemberId, public_key: PublicKey },
 }
 
 impl Operation {
@@ -129,8 +132,20 @@ impl Operation {
         self.is_state_operation()
             || matches!(
                 self,
-                Self::RequireFaultMargin { .. } | Self::SetDirectoryEntry { .. }
+                Self::RequireFaultMargin { .. }
+                    | Self::SetDirectoryEntry { .. }
+                    | Self::RotateMemberKey { .. }
             )
+    }
+
+    /// Returns the member that it gives a key, with that key.
+    pub fn get_member_key(&self) -> Option<(MemberId, PublicKey)> {
+        match *self {
+            Self::AddMember { id, public_key }
+            | Self::SetMemberKey { id, public_key }
+            | Self::RotateMemberKey { id, public_key } => Some((id, public_key)),
+            _ => None,
+        }
     }
 
     /// Returns whether it needs a key generation (G4).
@@ -213,15 +228,8 @@ impl Change {
     /// Refuses a member key that one of the `participants` of a key generation has, which would block
     /// later changes. It is a rule of admission, and no part of execution.
     pub(super) fn check_member_keys(&self, participants: &[Participant]) -> Result<()> {
-        self.operations
-            .iter()
-            .try_for_each(|operation| match *operation {
-                Operation::AddMember { id, public_key }
-                | Operation::SetMemberKey { id, public_key } => {
-                    check_distinct_keys([(id, public_key)], participants)
-                }
-                _ => Ok(()),
-            })
+        (self.operations.iter().filter_map(Operation::get_member_key))
+            .try_for_each(|member_key| check_distinct_keys([member_key], participants))
     }
 
     /// Iterates over the operations for which [`Operation::is_state_operation`] holds.
@@ -284,7 +292,24 @@ impl Change {
                 Operation::ResumeMember { id } => find_member(members, id)?.is_suspended = false,
                 Operation::SetMemberKey { id, public_key } => {
                     public_key.validate_point()?;
-                    find_member(members, id)?.public_key = public_key;
+                    let member = find_member(members, id)?;
+                    (member.public_key, member.previous_key) = (public_key, None);
+                }
+                Operation::RotateMemberKey { id, public_key } => {
+                    public_key.validate_point()?;
+                    let member = find_member(members, id)?;
+                    ensure!(
+                        member.public_key != public_key,
+                        "public_key",
+                        "member {id} already has {public_key}"
+                    );
+                    ensure!(
+                        member.previous_key.is_none(),
+                        "id",
+                        "member {id} has two keys; it first runs `delmora configuration retire-key`"
+                    );
+                    (member.public_key, member.previous_key) =
+                        (public_key, Some(member.public_key));
                 }
                 Operation::AddValidator {
                     public_key,
@@ -394,7 +419,8 @@ impl Change {
         let mut participants: Vec<_> = contents.validators.iter().map(Participant::from).collect();
         let changes_validators = !added.is_empty() || !removed.is_empty();
         participants.append(&mut added);
-        let member_keys = (contents.members.iter()).map(|member| (member.id, member.public_key));
+        let member_keys = (contents.members.iter())
+            .flat_map(|member| member.iter_keys().map(|key| (member.id, key)));
         check_distinct_keys(member_keys, &participants)?;
         participants.retain(|participant| !removed.contains(&participant.index));
         participants.sort_by_key(|participant| participant.index);

@@ -102,6 +102,11 @@ pub enum GovernanceRecord {
         report: LeaderReport,
         signature: Signature,
     },
+    /// A member revokes its `previous_key`, with the signature of its `public_key` on [`build_retirement_message`].
+    KeyRetirement {
+        member: MemberId,
+        signature: Signature,
+    },
 }
 
 const CHANGE_TAG: u8 = 0;
@@ -112,6 +117,7 @@ const EXPIRING_CHANGE_TAG: u8 = 3;
 const SETTLEMENT_TAG: u8 = 4;
 const POST_DATED_TIMES_TAG: u8 = 5;
 const LEADERS_TAG: u8 = 6;
+const KEY_RETIREMENT_TAG: u8 = 7;
 
 impl BorshSerialize for GovernanceRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -143,6 +149,9 @@ impl BorshSerialize for GovernanceRecord {
             } => (POST_DATED_TIMES_TAG, validator, times, signature).serialize(writer),
             Self::Leaders { report, signature } => {
                 (LEADERS_TAG, report, signature).serialize(writer)
+            }
+            Self::KeyRetirement { member, signature } => {
+                (KEY_RETIREMENT_TAG, member, signature).serialize(writer)
             }
         }
     }
@@ -184,6 +193,10 @@ impl BorshDeserialize for GovernanceRecord {
                 report: LeaderReport::deserialize_reader(reader)?,
                 signature: Signature::deserialize_reader(reader)?,
             },
+            KEY_RETIREMENT_TAG => Self::KeyRetirement {
+                member: MemberId::deserialize_reader(reader)?,
+                signature: Signature::deserialize_reader(reader)?,
+            },
             tag => return Err(Error::reject_field("record", format!("unknown tag {tag}")).into()),
         })
     }
@@ -198,6 +211,14 @@ pub fn build_suspension_message(network_id: &Hash, member: MemberId, change_coun
             &member.0.to_be_bytes(),
             &change_count.to_be_bytes(),
         ],
+    )
+}
+
+/// Returns what a member signs to retire its previous key. No replay is possible: a key has a predecessor only once.
+pub fn build_retirement_message(network_id: &Hash, member: MemberId) -> Vec<u8> {
+    build_signed_message(
+        "delmora/v4/key-retirement",
+        &[&network_id.0, &member.0.to_be_bytes()],
     )
 }
 

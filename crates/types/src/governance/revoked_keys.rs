@@ -27,16 +27,21 @@ impl RevokedKeys {
         let (mut keys, mut changed) = (Vec::clone(&self.0), Vec::new());
         for member in next {
             let index = previous.binary_search_by_key(&member.id, |member| member.id);
-            let previous_key = index.ok().map(|index| previous[index].public_key);
-            if previous_key != Some(member.public_key) {
-                keys.extend(previous_key);
-                changed.push(member);
-            }
+            let known = index.ok().map(|index| &previous[index]);
+            let known_keys = known.into_iter().flat_map(MemberInfo::iter_keys);
+            keys.extend(known_keys.filter(|key| !member.has_key(*key)));
+            let is_new = |key: &PublicKey| known.is_none_or(|known| !known.has_key(*key));
+            changed.extend(
+                member
+                    .iter_keys()
+                    .filter(is_new)
+                    .map(|key| (member.id, key)),
+            );
         }
         let revoked = HashSet::<_>::from_iter(&keys);
-        for MemberInfo { id, public_key, .. } in changed {
+        for (id, public_key) in changed {
             ensure!(
-                !revoked.contains(public_key),
+                !revoked.contains(&public_key),
                 "operations",
                 "member {id} needs a new key, since a member has or had {public_key}; run `delmora keygen member` with a new --key-file"
             );
@@ -71,12 +76,10 @@ mod tests {
     use crate::{Hash, MemberId};
 
     fn build_members(number: usize) -> [MemberInfo; 1] {
-        [MemberInfo {
-            id: MemberId(0),
-            public_key: PublicKey(Hash::compute(&[&number.to_be_bytes()]).0),
-            is_suspended: false,
-            directory: None,
-        }]
+        [MemberInfo::new(
+            MemberId(0),
+            PublicKey(Hash::compute(&[&number.to_be_bytes()]).0),
+        )]
     }
 
     #[test]

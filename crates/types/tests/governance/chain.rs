@@ -154,6 +154,18 @@ impl Chain {
         (0..WINDOW).for_each(|_| drop(self.append_block(Vec::new())));
     }
 
+    /// Returns the configuration that `record` schedules, once it is in force.
+    pub fn apply_record(&mut self, record: &GovernanceRecord) -> Configuration {
+        self.ledger.state.check_record(record).unwrap();
+        self.append_block(vec![record.to_batch()]);
+        self.append_window();
+        self.get_governance().get_latest().clone()
+    }
+
+    pub fn apply_change(&mut self, operations: Vec<Operation>) -> Configuration {
+        self.apply_record(&self.approve_change(operations))
+    }
+
     #[track_caller]
     pub fn assert_skipped(&mut self, record: &GovernanceRecord, expected: &str) {
         let before = self.get_governance().clone();

@@ -19,15 +19,6 @@ fn generate_key() -> EncryptionKey {
     DecryptionKey::generate().compute_encryption_key()
 }
 
-/// Returns the configuration that `operations` schedule, once it is in force.
-fn apply_change(chain: &mut Chain, operations: Vec<Operation>) -> Configuration {
-    let record = chain.approve_change(operations);
-    chain.ledger.state.check_record(&record).unwrap();
-    chain.append_block(vec![record.to_batch()]);
-    chain.append_window();
-    chain.get_governance().get_latest().clone()
-}
-
 #[test]
 fn an_entry_needs_version_4_a_member_and_valid_unique_ids() {
     let (key, bic) = (generate_key(), "BANKDEFFXXX");
@@ -37,7 +28,7 @@ fn an_entry_needs_version_4_a_member_and_valid_unique_ids() {
         "need protocol version 4",
     );
     let mut chain = Chain::with_version(4);
-    apply_change(&mut chain, vec![set_entry(0, key, &[bic])]);
+    chain.apply_change(vec![set_entry(0, key, &[bic])]);
     for (operation, cause) in [
         (set_entry(999, key, &[]), "does not exist"),
         (
@@ -50,20 +41,20 @@ fn an_entry_needs_version_4_a_member_and_valid_unique_ids() {
     ] {
         chain.assert_skipped(&chain.approve_change(vec![operation]), cause);
     }
-    apply_change(
-        &mut chain,
-        vec![set_entry(1, key, &[bic]), set_entry(0, key, &["USABA:1"])],
-    );
+    chain.apply_change(vec![
+        set_entry(1, key, &[bic]),
+        set_entry(0, key, &["USABA:1"]),
+    ]);
 }
 
 #[test]
 fn a_new_key_applies_only_to_later_messages_and_strands_no_transfer() {
     let (mut chain, keys) = (Chain::with_version(4), [generate_key(), generate_key()]);
-    let first = apply_change(&mut chain, vec![set_entry(0, keys[0], &[])]);
-    let second = apply_change(
-        &mut chain,
-        vec![set_entry(0, keys[1], &[]), set_entry(0, keys[1], &["A:1"])],
-    );
+    let first = chain.apply_change(vec![set_entry(0, keys[0], &[])]);
+    let second = chain.apply_change(vec![
+        set_entry(0, keys[1], &[]),
+        set_entry(0, keys[1], &["A:1"]),
+    ]);
     let member = second.find_member(MemberId(0)).unwrap();
     let entry = member.directory.as_ref().unwrap();
     assert_eq!(

@@ -6,6 +6,7 @@ mod changes;
 mod common;
 mod directory;
 mod key_generation;
+mod key_overlap;
 mod privacy;
 mod statement_limit;
 mod trust;

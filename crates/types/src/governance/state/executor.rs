@@ -1,24 +1,32 @@
 //! The execution of one slot's governance records (G1 to G3).
 
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use super::{Governance, GovernanceSnapshot, Scheduled};
 use crate::error::ensure;
 use crate::governance::change::{Effect, check_location};
-use crate::governance::record::build_suspension_message;
+use crate::governance::record::{build_retirement_message, build_suspension_message};
 use crate::governance::{
     Amendment, Change, GovernanceRecord, Operation, ValidatorAction, ValidatorChange,
 };
 use crate::{
-    Configuration, ConfigurationContents, Error, GenesisVerifier, ProtocolVersion, PublicKey,
-    Result, Signature, Slot, ValidatorIndex,
+    Configuration, ConfigurationContents, Error, GenesisVerifier, MemberId, MemberInfo,
+    ProtocolVersion, PublicKey, Result, Signature, Slot, ValidatorIndex,
 };
 
 /// Each costs a multi-exponentiation. Later ones are skipped, and their dealers send them again.
 const MAX_REVEALS_PER_BLOCK: usize = 8;
 
-fn verify_signature(key: Option<PublicKey>, message: &[u8], signature: &Signature) -> Result<()> {
-    let is_valid = key.is_some_and(|key| key.verify_signature(message, signature));
+/// Requires that one of `keys` has signed.
+fn verify_signature(
+    keys: impl IntoIterator<Item = PublicKey>,
+    message: &[u8],
+    signature: &Signature,
+) -> Result<()> {
+    let is_valid = keys
+        .into_iter()
+        .any(|key| key.verify_signature(message, signature));
     ensure!(
         is_valid,
         "signature",
@@ -105,12 +113,15 @@ impl<'a> Executor<'a> {
                         )
                     })?;
                 verify_signature(
-                    Some(info.public_key),
+                    info.iter_keys(),
                     &build_suspension_message(&network_id, member, change_count),
                     &signature,
                 )?;
                 info.is_suspended = true;
                 Ok(())
+            }
+            GovernanceRecord::KeyRetirement { member, signature } => {
+                self.retire_key(member, &signature)
             }
             GovernanceRecord::Validator {
                 validator,
@@ -124,6 +135,27 @@ impl<'a> Executor<'a> {
                 "only its signer offers a leader report, and the leader schedule executes it",
             )),
         }
+    }
+
+    fn retire_key(&mut self, member: MemberId, signature: &Signature) -> Result<()> {
+        let message = build_retirement_message(&self.contents.network_id, member);
+        let info = (self.contents.members.iter_mut())
+            .find(|info| info.id == member && info.previous_key.is_some())
+            .ok_or_else(|| {
+                Error::reject_field(
+                    "member",
+                    format_args!("{member} is unknown or has no previous key"),
+                )
+            })?;
+        verify_signature([info.public_key], &message, signature)?;
+        let next = MemberInfo {
+            previous_key: None,
+            ..info.clone()
+        };
+        self.state.revoked_keys =
+            (self.state.revoked_keys).append_change(from_ref(info), from_ref(&next))?;
+        *info = next;
+        Ok(())
     }
 
     fn check_change_validity(&self, change: &Change) -> Result<()> {
@@ -144,7 +176,7 @@ impl<'a> Executor<'a> {
         ensure!(
             rules.has_permanent_ids() || !change.operations.iter().any(Operation::needs_version_4),
             "operations",
-            "directory entries, limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
+            "key rotations, directory entries, limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(
