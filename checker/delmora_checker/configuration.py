@@ -71,6 +71,10 @@ def encode_network_fields(document: Json) -> bytes:
     for domain, entries in (
         ("delmora/v4/directory", b"".join(map(encode_directory_entry, document["members"]))),
         ("delmora/v4/previous-keys", encode_optional_keys(document["members"], "id", 4, "previous_key")),
+        (
+            "delmora/v4/governance-keys",
+            encode_optional_keys(document["validators"], "index", 2, "governance_key"),
+        ),
     ):
         if entries:
             data += compute_hash(encode_text(domain, 1) + entries)
@@ -115,9 +119,15 @@ class Configuration:
         self.deduplication_window_ms: int = parameters["deduplication_window_ms"]
         self.permanent_id_quota: int = parameters.get("permanent_id_quota", DEFAULT_QUOTA)
         self.validator_keys = {v["index"]: bytes.fromhex(v["public_key"]) for v in document["validators"]}
+        self.approval_keys = {
+            v["index"]: bytes.fromhex(v.get("governance_key", v["public_key"]))
+            for v in document["validators"]
+        }
         self.members: list[int] = [member["id"] for member in document["members"]]
         self.debtor_keys = {
-            member["id"]: [bytes.fromhex(member[name]) for name in ("public_key", "previous_key") if name in member]
+            member["id"]: [
+                bytes.fromhex(member[name]) for name in ("public_key", "previous_key") if name in member
+            ]
             for member in document["members"]
             if not member.get("is_suspended")
         }
@@ -185,7 +195,9 @@ class Configuration:
         if bundle:
             domain, payload, signature = Domain.BUNDLE, bundle.encode_payload(), bundle.signature
         keys = self.debtor_keys.get(int.from_bytes(body[:4]), [])
-        return any(is_valid_signature(key, self.encode_signed_message(domain, payload), signature) for key in keys)
+        return any(
+            is_valid_signature(key, self.encode_signed_message(domain, payload), signature) for key in keys
+        )
 
     def get_required_signer_count(self, domain: Domain) -> int:
         """The checker accepts attestations only of absences."""

@@ -27,6 +27,7 @@ OPERATION_FIELDS: list[tuple[int | str | tuple[int], ...]] = [
     ("texts",),
     (36, "texts"),
     (36,),
+    (64,),
 ]
 SET_AGENT_TAG, SET_ENFORCEMENT_TAG, SET_SCHEDULE_TAG = 11, 12, 13
 

@@ -107,13 +107,13 @@ class Devnet:
         (self.directory / "devnet.json").unlink(missing_ok=True)
         self.start_network(deduplication_window_ms)
 
-    def apply_change(self, proposal: Path, *operations: object) -> None:
+    def apply_change(self, proposal: Path, *operations: object, key_name: str = "validator-key.json") -> None:
         """Proposes `operations` in the file `proposal`, approves them with every key and submits them."""
         network = ("--devnet", self.directory)
         description = run_delmora("configuration", "propose", *network, *operations, "--output", proposal)
         approval = ("configuration", "approve", proposal, *network)
         change_hash = description.partition("\nchange_hash ")[2].split()[0]
-        for key_file in self.directory.glob("validator-*/validator-key.json"):
+        for key_file in self.directory.glob(f"validator-*/{key_name}"):
             run_delmora(*approval, "--key-file", key_file, "--change-hash", change_hash)
         approvals = proposal.parent.glob(f"{proposal.stem}.approval-*.json")
         run_delmora("configuration", "submit", *network, proposal, *approvals)

@@ -27,16 +27,32 @@ def test_promises_hold_across_key_changes(tmp_path: Path) -> None:
     with closing(Devnet(tmp_path / "devnet")) as devnet:
         devnet.start_network(20_000, "--members", 4)
         record, exchange = tmp_path / "record", tmp_path / "exchange"
-        recorder = devnet.start_process(*CHECKER, "record", record, "--network", devnet.directory, "--rate", 30)
+        recorder = devnet.start_process(
+            *CHECKER, "record", record, "--network", devnet.directory, "--rate", 30
+        )
         key_file, config = tmp_path / "new-key.json", tmp_path / "bank.toml"
         run_delmora("keygen", "member", "--id", 0, "--key-file", key_file, "--exchange-dir", exchange)
         config.write_text(
             f"genesis_file = 'devnet/genesis.json'\nkey_file = 'new-key.json'\nstate_directory = 'state'\n"
             f"endpoints = [{{ validator = 0, url = '{devnet.validators[0]['api_url']}' }}]"
         )
-        load_options = ("--dir", devnet.directory, "--rate", 100, "--banks", 1, "--warmup", 0, "--json")
+        load_options = ("--dir", devnet.directory, "--rate", 100, "--banks", 2, "--warmup", 0, "--json")
         load = devnet.start_process(BINARY, "load", *load_options, "--duration", 600)
-        devnet.apply_change(tmp_path / "rotation.json", "--rotate-member-key", exchange / "members/0.json")
+        for directory in devnet.directory.glob("validator-*/"):
+            key_files = (
+                "--validator-key-file",
+                directory / "validator-key.json",
+                "--key-file",
+                directory / "approval.json",
+            )
+            run_delmora("keygen", "governance", *key_files, "--exchange-dir", exchange)
+        devnet.apply_change(
+            tmp_path / "governance.json", "--set-governance-key", *exchange.glob("governance-keys/*")
+        )
+        # The checker executes the terms of settlement, and so must accept the governance keys' approvals.
+        agent_key = run_delmora("keygen", "agent", "--key-file", tmp_path / "agent-key.json").split()[1]
+        operations = ("--rotate-member-key", exchange / "members/0.json", "--settlement-agent", agent_key)
+        devnet.apply_change(tmp_path / "rotation.json", *operations, key_name="approval.json")
         devnet.kill_validators(5, 6)
         payment = ("transfer", "submit", "--to", 1, "--amount", 1, "--currency", "EUR", "--config", config)
         run_delmora(*payment, "--id", uuid.UUID(int=make_dated_id(get_time_ms())))

@@ -113,7 +113,7 @@ class Settlement:
         """It takes the operations of an approved change to be valid, as validators admit no others."""
         domain = Domain.CHANGE if change.expires_at_ms is None else Domain.EXPIRING_CHANGE
         message = Domain.APPROVAL.tag + compute_hash(domain.tag + approvers.network_id + change.content)
-        keys = approvers.validator_keys
+        keys = approvers.approval_keys
         if (
             change.number == self.change_count + 1
             and block.header.timestamp_ms <= (change.expires_at_ms or block.header.timestamp_ms)

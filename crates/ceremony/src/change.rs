@@ -9,11 +9,11 @@ use std::path::Path;
 
 use delmora_types::file::{FileMode, FormatVersion, create_json, load_json};
 use delmora_types::governance::{Change, ConfigurationProof, Operation};
-use delmora_types::{Configuration, Hash, PublicKey, SecretKey, Signature, SignatureSet};
+use delmora_types::{Configuration, Hash, PublicKey, Signature, SignatureSet, ToSigningKey};
 use serde::{Deserialize, Serialize};
 
 pub use self::description::{Baseline, describe_change, describe_location};
-use crate::entry::{MemberEntry, ValidatorEntry, check_location};
+use crate::entry::{GovernanceEntry, GovernanceKeys, MemberEntry, ValidatorEntry, check_location};
 use crate::signed::{Signed, compute_hash};
 use crate::{Error, Result};
 
@@ -29,6 +29,8 @@ pub struct Proposal {
     /// The proofs of possession of the keys in `change`.
     member_entries: Vec<Signed<MemberEntry>>,
     validator_entries: Vec<Signed<ValidatorEntry>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    governance_entries: Vec<GovernanceEntry>,
     /// The unverified proofs from the genesis to the configuration that the proposer knew.
     pub configuration_proofs: Vec<ConfigurationProof>,
 }
@@ -46,6 +48,7 @@ impl Proposal {
             change,
             member_entries: Vec::new(),
             validator_entries: Vec::new(),
+            governance_entries: Vec::new(),
             configuration_proofs,
         }
     }
@@ -105,6 +108,22 @@ impl Proposal {
         Ok(())
     }
 
+    /// Gives a validator the governance key of the entry at `path`.
+    pub fn set_governance_key(&mut self, path: &Path) -> Result<()> {
+        let entry: GovernanceEntry = load_json(path)?;
+        (entry.validate_entry()).map_err(|error| Error::reject_file(path, error))?;
+        let GovernanceKeys {
+            validator_key,
+            governance_key,
+        } = *entry.get_keys();
+        (self.change.operations).push(Operation::SetGovernanceKey {
+            validator_key,
+            governance_key,
+        });
+        self.governance_entries.push(entry);
+        Ok(())
+    }
+
     /// Creates the file. Fails if `path` exists.
     pub fn save(&self, path: &Path) -> Result<()> {
         self.check_operations()?;
@@ -151,6 +170,18 @@ impl Proposal {
                         .find(|entry| entry.content.get_identity() == identity);
                     (*public_key, entry.map(|entry| entry.validate_entry()))
                 }
+                &Operation::SetGovernanceKey {
+                    validator_key,
+                    governance_key,
+                } => {
+                    let keys = GovernanceKeys {
+                        validator_key,
+                        governance_key,
+                    };
+                    let entry =
+                        (self.governance_entries.iter()).find(|entry| *entry.get_keys() == keys);
+                    (governance_key, entry.map(GovernanceEntry::validate_entry))
+                }
                 Operation::MoveValidator {
                     region, address, ..
                 } => {
@@ -175,12 +206,14 @@ impl Proposal {
     }
 
     /// Creates the approval file of the owner of `secret_key`. An equal file may exist.
-    pub fn create_approval(&self, secret_key: &SecretKey, path: &Path) -> Result<()> {
+    pub fn create_approval(&self, secret_key: &impl ToSigningKey, path: &Path) -> Result<()> {
+        let secret_key = secret_key.to_signing_key();
         let approval = Approval {
             version: FormatVersion,
             change_hash: self.change.compute_hash(&self.network_id),
             public_key: secret_key.get_public_key(),
-            signature: secret_key.sign(&self.change.build_approval_message(&self.network_id)),
+            signature: secret_key
+                .sign_message(&self.change.build_approval_message(&self.network_id))?,
         };
         if load_json(path).as_ref() == Ok(&approval) {
             return Ok(());
@@ -207,7 +240,7 @@ impl Proposal {
                 signature,
                 ..
             } = load_json(path)?;
-            let reason = match configuration.get_validator_by_key(public_key) {
+            let reason = match configuration.get_approver(public_key) {
                 _ if change_hash != hash => "it approves another change".to_owned(),
                 Ok(validator) if public_key.verify_signature(&message, &signature) => {
                     return Ok((validator.index, signature));

@@ -125,3 +125,32 @@ impl Signed<MemberEntry> {
         self.verify(&self.content.public_key)
     }
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct GovernanceKeys {
+    pub(crate) validator_key: PublicKey,
+    pub(crate) governance_key: PublicKey,
+}
+
+impl Signable for GovernanceKeys {
+    const DOMAIN: &str = "delmora/v4/ceremony/governance-key";
+}
+
+impl Signable for Signed<GovernanceKeys> {
+    const DOMAIN: &str = "delmora/v4/ceremony/governance-consent";
+}
+
+/// Signed by the governance key and then by the voting key, so that a proposer cannot substitute its own key.
+pub(crate) type GovernanceEntry = Signed<Signed<GovernanceKeys>>;
+
+impl GovernanceEntry {
+    pub(crate) fn get_keys(&self) -> &GovernanceKeys {
+        &self.content.content
+    }
+
+    pub(crate) fn validate_entry(&self) -> Result<()> {
+        self.verify(&self.get_keys().validator_key)?;
+        self.content.verify(&self.get_keys().governance_key)
+    }
+}

@@ -15,6 +15,7 @@ use crate::{Error, Result, Roster};
 
 pub(crate) const VALIDATORS: &str = "validators";
 pub(crate) const MEMBERS: &str = "members";
+pub(crate) const GOVERNANCE_KEYS: &str = "governance-keys";
 pub(crate) const DEALINGS: &str = "dealings";
 pub(crate) const COMPLAINTS: &str = "complaints";
 pub(crate) const CONFIRMATIONS: &str = "confirmations";

@@ -24,6 +24,6 @@ pub use error::{Error, Result};
 pub use exchange::Exchange;
 pub use roster::Roster;
 pub use steps::{
-    confirm_genesis, create_dealing, create_roster, finish_ceremony, register_member,
-    register_member_key, register_validator,
+    confirm_genesis, create_dealing, create_roster, finish_ceremony, register_governance_key,
+    register_member, register_member_key, register_validator,
 };

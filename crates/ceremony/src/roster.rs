@@ -164,6 +164,7 @@ impl Roster {
         let validators = self.iter_validators().map(|(index, entry)| ValidatorInfo {
             index,
             public_key: entry.public_key,
+            governance_key: None,
             region: entry.region.clone(),
             address: entry.address.clone(),
             coin_public_share: coin.compute_public_share(index),

@@ -11,8 +11,10 @@ use delmora_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::{CheckedDealing, Complaint, Dealing};
-use crate::entry::{MemberEntry, ValidatorEntry};
-use crate::exchange::{COMPLAINTS, CONFIRMATIONS, DEALINGS, MEMBERS, VALIDATORS, write_once};
+use crate::entry::{GovernanceKeys, MemberEntry, ValidatorEntry};
+use crate::exchange::{
+    COMPLAINTS, CONFIRMATIONS, DEALINGS, GOVERNANCE_KEYS, MEMBERS, VALIDATORS, write_once,
+};
 use crate::roster::{ROSTER_VERSION, RosterFile};
 use crate::signed::{Signable, Signed};
 use crate::{CeremonyKey, Error, Exchange, Result, Roster};
@@ -79,6 +81,30 @@ pub fn register_member_key(
     let entry = Signed::try_new(MemberEntry { id, public_key }, &key)?;
     write_once(&entry_path, &entry, FileMode::Public)?;
     Ok(public_key)
+}
+
+/// Calls `create_key_file`, which creates a governance key at `key_path`, and publishes its entry for the
+/// validator whose voting key is `validator_key`.
+pub fn register_governance_key(
+    exchange: &Exchange,
+    key_path: &Path,
+    validator_key: &SecretKey,
+    create_key_file: impl FnOnce() -> delmora_types::Result<SigningKey>,
+) -> Result<PublicKey> {
+    exchange.prepare_secret_path(key_path)?;
+    let key = create_key_file()?;
+    let governance_key = key.get_public_key();
+    let keys = GovernanceKeys {
+        validator_key: validator_key.get_public_key(),
+        governance_key,
+    };
+    let entry = Signed::new(Signed::try_new(keys, &key)?, validator_key);
+    write_once(
+        &exchange.get_path(GOVERNANCE_KEYS, governance_key),
+        &entry,
+        FileMode::Public,
+    )?;
+    Ok(governance_key)
 }
 
 /// Publishes the roster of all entries. Validator indexes follow the order of region and address.

@@ -1,4 +1,4 @@
-//! The key file of a member or the settlement agent, which holds the key or names one in a token.
+//! The key file of a member, an operator or the settlement agent, which holds the key or names one in a token.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -66,7 +66,7 @@ pub fn load_member_key(path: impl AsRef<Path>) -> Result<MemberKey<SigningKey>> 
 }
 
 /// Calls [`Pkcs11Key::find_or_generate`], and creates the key file of the member `id`, or else of
-/// the settlement agent. Fails if `path` exists.
+/// an operator or the settlement agent. Fails if `path` exists.
 pub fn create_pkcs11_key_file(
     path: &Path,
     id: Option<MemberId>,

@@ -19,7 +19,7 @@ pub enum Command {
         after_help = "Examples:\n  delmora configuration propose --add-member exchange/members/7.json\n  delmora configuration propose --remove-validator 3 --add-validator exchange/validators/KEY.json"
     )]
     Propose(Box<propose::Arguments>),
-    /// Signs a proposal with a validator's key. With --genesis it uses no network.
+    /// Signs a proposal with a validator's governance or voting key. With --genesis it uses no network.
     Approve(approve::Arguments),
     /// Submits a proposal with a quorum of approvals, and waits for the proof that it is in force.
     Submit(submit::SubmitArguments),

@@ -1,12 +1,14 @@
 //! `delmora keygen`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use delmora_ceremony::{Exchange, register_member, register_member_key, register_validator};
+use delmora_ceremony::{
+    Exchange, register_governance_key, register_member, register_member_key, register_validator,
+};
 use delmora_client::{Pkcs11Config, create_pkcs11_key_file};
 use delmora_types::directory::{DECRYPTION_KEY_FILE, DecryptionKey};
 use delmora_types::settlement::{AGENT_KEY_FILE, create_agent_key};
-use delmora_types::{MemberId, print_line};
+use delmora_types::{MemberId, SigningKey, ValidatorKeys, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,6 +32,17 @@ enum Role {
         /// The secret file to create. It must not exist.
         #[arg(long, default_value = crate::genesis::DEFAULT_KEY_FILE)]
         key_file: PathBuf,
+    },
+    /// Creates the key with which an operator approves changes. Pass its entry to --set-governance-key.
+    Governance {
+        /// The validator's key file, which signs the entry.
+        #[arg(long, value_name = "FILE")]
+        validator_key_file: PathBuf,
+        /// The secret file to create. It must not exist.
+        #[arg(long, default_value = "governance-key.json")]
+        key_file: PathBuf,
+        #[command(flatten)]
+        token: Option<TokenArguments>,
     },
     /// Creates a member bank's signing key.
     Member {
@@ -88,6 +101,17 @@ impl From<TokenArguments> for Pkcs11Config {
     }
 }
 
+/// Creates the file of a key that belongs to no member.
+fn create_key_file(
+    path: &Path,
+    token: Option<TokenArguments>,
+) -> delmora_types::Result<SigningKey> {
+    match token {
+        None => create_agent_key(path).map(SigningKey::Local),
+        Some(token) => create_pkcs11_key_file(path, None, token.into()),
+    }
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let exchange = Exchange::new(arguments.exchange_dir);
     let public_key = match arguments.role {
@@ -106,10 +130,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 create_pkcs11_key_file(&key_file, Some(MemberId(id)), token.into())
             })?,
         },
-        Role::Agent { key_file, token } => match token {
-            None => create_agent_key(&key_file)?.get_public_key(),
-            Some(token) => create_pkcs11_key_file(&key_file, None, token.into())?.get_public_key(),
-        },
+        Role::Governance {
+            validator_key_file,
+            key_file,
+            token,
+        } => {
+            let validator_keys = ValidatorKeys::load(validator_key_file)?;
+            register_governance_key(
+                &exchange,
+                &key_file,
+                validator_keys.get_secret_key(),
+                || create_key_file(&key_file, token),
+            )?
+        }
+        Role::Agent { key_file, token } => create_key_file(&key_file, token)?.get_public_key(),
         Role::Encryption { key_file } => {
             let key = DecryptionKey::generate();
             key.save(&key_file)?;

@@ -12,42 +12,8 @@ use crate::member_info::{MemberInfo, check_distinct_agent_ids};
 use crate::search::find_sorted_index;
 use crate::{
     CoinPublicKey, Hash, MemberId, Parameters, ProtocolVersion, PublicKey, Result, Slot,
-    TransferRef, ValidatorIndex, codec,
+    TransferRef, ValidatorIndex, ValidatorInfo, codec,
 };
-
-/// A validator's public data.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
-#[serde(deny_unknown_fields)]
-pub struct ValidatorInfo {
-    /// Its permanent number. That of a removed validator is never used again.
-    pub index: ValidatorIndex,
-    /// Key for votes and peer authentication.
-    pub public_key: PublicKey,
-    /// Name of the region, for leader rotation and routing.
-    #[borsh(
-        serialize_with = "codec::write_text8",
-        deserialize_with = "codec::read_text8"
-    )]
-    pub region: String,
-    /// `host:port` of the peer listener.
-    #[borsh(
-        serialize_with = "codec::write_text8",
-        deserialize_with = "codec::read_text8"
-    )]
-    pub address: String,
-    /// Key that verifies this validator's coin shares.
-    pub coin_public_share: CoinPublicKey,
-}
 
 /// The unvalidated fields of a [`Configuration`].
 #[derive(
@@ -193,6 +159,11 @@ impl Configuration {
                 !info.coin_public_share.is_identity(),
                 "coin_public_share",
                 "that of validator {expected_index} is not a G2 point of prime order"
+            );
+            ensure!(
+                info.governance_key.is_none(),
+                "governance_key",
+                "a genesis has none; a change sets it"
             );
             identities.push((info.public_key, info.region.as_str(), info.address.as_str()));
         }
@@ -474,9 +445,12 @@ fn encode_contents(
         (members.iter()).filter_map(|member| Some((member.id, member.previous_key?)));
     let entries =
         (members.iter()).filter_map(|member| Some((member.id, member.directory.as_ref()?)));
+    let governance_keys =
+        (validators.iter()).filter_map(|info| Some((info.index, info.governance_key?)));
     let hashes = [
         compute_optional_hash("delmora/v4/directory", entries),
         compute_optional_hash("delmora/v4/previous-keys", previous_keys),
+        compute_optional_hash("delmora/v4/governance-keys", governance_keys),
     ];
     bytes.extend(hashes.into_iter().flatten().flat_map(|hash| hash.0));
     bytes

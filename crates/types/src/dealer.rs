@@ -116,6 +116,7 @@ pub fn deal_network(
         let info = ValidatorInfo {
             index: ValidatorIndex(index),
             public_key: secret_key.get_public_key(),
+            governance_key: None,
             region: region.to_owned(),
             address: address.to_owned(),
             coin_public_share: share.get_public_share(),

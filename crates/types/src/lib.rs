@@ -62,6 +62,7 @@ mod slot_proof;
 mod slot_summary;
 mod statement;
 mod transfer;
+mod validator_info;
 mod verifier;
 mod wire_item;
 
@@ -78,9 +79,7 @@ pub use certificate::{
 pub use chain::{ChainLink, ChainStep, ExecutionSummary, SlotCommitment, StepResult};
 pub use chain_state::{ChainSnapshot, ChainState, Decisions, ExecutedBlock};
 pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
-pub use configuration::{
-    Configuration, ConfigurationContents, ValidatorInfo, validate_participants,
-};
+pub use configuration::{Configuration, ConfigurationContents, validate_participants};
 pub use coverage::{CoverageCertificate, CoverageClaim};
 pub use deduplication::{
     Fingerprints, HistoryAnswer, HistoryQuery, IdRules, IndexEntry, IndexUpdate, TransferIndex,
@@ -119,5 +118,6 @@ pub use slot_summary::SlotSummary;
 pub use statement::{BodyLocation, StatementHead, StatementStep, StatementTree};
 pub use transfer::encoded_body::EncodedBody;
 pub use transfer::{Transfer, TransferBody, TransferKey, TransferRef};
+pub use validator_info::ValidatorInfo;
 pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid, iter_distinct_signatures};
 pub use wire_item::WireItem;

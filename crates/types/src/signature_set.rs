@@ -5,8 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::ed25519::{Backend, SignedMessage};
 use crate::error::ensure;
-use crate::{Claim, Configuration, Error, Result, Signature, ValidatorIndex, Verifier, codec};
+use crate::{
+    Claim, Configuration, Error, PublicKey, Result, Signature, ValidatorIndex, ValidatorInfo,
+    Verifier, codec,
+};
 
 /// The bitmap size that covers every [`ValidatorIndex`].
 const MAX_BITMAP_BYTES: usize = (u16::MAX as usize + 1) / 8;
@@ -147,6 +151,48 @@ impl BorshDeserialize for SignatureSet {
 }
 
 impl Configuration {
+    /// Returns the validator whose approvals `key` signs, or an error that names the right key.
+    pub fn get_approver(&self, key: PublicKey) -> Result<&ValidatorInfo> {
+        let mut validators = self.get_validators().iter();
+        if let Some(validator) = validators.find(|info| *info.get_approval_key() == key) {
+            return Ok(validator);
+        }
+        let validator = self.get_validator_by_key(key)?;
+        Err(Error::reject_field(
+            "public_key",
+            format_args!(
+                "validator {} approves only with its governance key {}, and not with its voting key",
+                validator.index,
+                validator.get_approval_key()
+            ),
+        ))
+    }
+
+    /// Requires a quorum of `approvals`, each a signature of `message` by its validator's approval key (G1).
+    pub fn verify_approvals(&self, message: &[u8], approvals: &SignatureSet) -> Result<()> {
+        let (count, quorum) = (approvals.len(), self.get_quorum());
+        ensure!(
+            count >= quorum,
+            "signatures",
+            "expected at least {quorum}, found {count}"
+        );
+        let items = approvals.iter().map(|(signer, signature)| {
+            Some(SignedMessage {
+                public_key: self.find_validator(signer)?.get_approval_key(),
+                message,
+                signature: *signature,
+            })
+        });
+        ensure!(
+            (items.collect::<Option<Vec<_>>>())
+                .is_some_and(|items| Backend::detect_fastest().verify_all(&items)),
+            "signatures",
+            "an approval does not verify with the approval key of a validator of configuration {}",
+            self.get_number()
+        );
+        Ok(())
+    }
+
     /// Returns whether `f + 1` of these validators are among `signatures`, so that one signer is honest
     /// (G7). The signatures are not verified; an index has one key in all configurations.
     pub fn has_honest_signer(&self, signatures: &SignatureSet) -> bool {

@@ -15,8 +15,8 @@ const FIXED_BYTES: usize = 4 << 10;
 /// The bitmap of all validator indexes, and a signature of each validator.
 const MAX_SIGNATURE_SET_BYTES: usize =
     (1 << u16::BITS) / 8 + Configuration::MAX_VALIDATORS * size_of::<Signature>();
-/// An index, a public key, a region, an address and a coin public share.
-const MAX_VALIDATOR_BYTES: usize = 2 + 32 + 2 * 256 + 96;
+/// An index, a public key, a tagged governance key, a region, an address and a coin public share.
+const MAX_VALIDATOR_BYTES: usize = 2 + 32 + 33 + 2 * 256 + 96;
 /// An id, a public key, the flags and a previous key.
 const MEMBER_BYTES: usize = 4 + 32 + 1 + 32;
 /// A member's id and statement head.

@@ -149,6 +149,17 @@ fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
             "Add a validator with key {public_key} {}.",
             describe_location(region, address)
         ),
+        Operation::SetGovernanceKey { validator_key, governance_key } => {
+            let validator = match baseline.get_configuration().get_validator_by_key(*validator_key) {
+                Ok(info) => format!(
+                    "{}{}",
+                    describe_validator(info.index, baseline),
+                    baseline.describe_present(|_| format!(", instead of key {}", info.get_approval_key()))
+                ),
+                Err(_) => format!("the validator with key {validator_key}{}", baseline.describe_present(|_| ABSENCE_NOTE.to_owned())),
+            };
+            format!("Let only the governance key {governance_key} approve later changes for {validator}.")
+        }
         Operation::RemoveValidator { index } => {
             format!("Remove {}.", describe_validator(*index, baseline))
         }

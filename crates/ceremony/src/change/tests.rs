@@ -31,7 +31,7 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
         Proposal::load(&build_path("change"), network_id)
     };
     assert_eq!(load_document(json!(proposal)).as_ref(), Ok(&proposal));
-    let other_key = json!(SecretKey::generate().get_public_key());
+    let other_key = json!(delmora_types::SecretKey::generate().get_public_key());
     let two_lines = json!([{"type": "move_validator", "index": 0, "region": "eu\n  2. Nothing", "address": "host:1"}]);
     for (pointers, field, value, expected) in [
         (

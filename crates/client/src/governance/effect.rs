@@ -37,6 +37,12 @@ pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration)
         Operation::AddValidator { public_key, .. } => {
             configuration.get_validator_by_key(*public_key).is_ok()
         }
+        Operation::SetGovernanceKey {
+            validator_key,
+            governance_key,
+        } => (configuration.get_validator_by_key(*validator_key)).map_or(true, |validator| {
+            validator.governance_key == Some(*governance_key)
+        }),
         Operation::RemoveValidator { index } => configuration.find_validator(*index).is_none(),
         Operation::MoveValidator {
             index,
@@ -94,6 +100,13 @@ fn is_overridden(operation: &Operation, later: &Operation) -> bool {
                 index: later_index, ..
             },
         ) => index == later_index,
+        (
+            SetGovernanceKey { validator_key, .. },
+            SetGovernanceKey {
+                validator_key: later_key,
+                ..
+            },
+        ) => validator_key == later_key,
         (SetMaxBlockBytes { .. }, SetMaxBlockBytes { .. }) => true,
         _ => false,
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use delmora_ceremony::{Baseline, Proposal, describe_change};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, SecretKey, print_diagnostic, print_line};
+use delmora_types::{Configuration, print_diagnostic, print_line};
 
 use super::baseline::fetch_baseline;
 use crate::banking::OfflineArguments;
@@ -20,7 +20,7 @@ pub struct Arguments {
     /// The file of `delmora configuration propose`.
     #[arg(group = "offline")]
     proposal: PathBuf,
-    /// The validator's key file.
+    /// The file of the validator's governance key, or of its voting key if it has none.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
     /// Signs only a change with this change_hash. Required unless a terminal confirms the change.
@@ -60,11 +60,11 @@ pub(super) fn print_proposal(
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let secret_key = SecretKey::load(&arguments.key_file)?;
+    let secret_key = delmora_client::load_signing_key(&arguments.key_file)?;
     let (proposal, configuration) = print_proposal(&arguments.proposal, &arguments.offline)?;
     let index = configuration
-        .get_validator_by_key(secret_key.get_public_key())
-        .context("--key-file (a validator of a scheduled or later set needs --config)")?
+        .get_approver(secret_key.get_public_key())
+        .context("--key-file (a scheduled or later set or governance key needs --config)")?
         .index;
     // The extra hour allows for the proposer's clock.
     let max_expiry_ms = get_unix_time_ms() + (MAX_VALIDITY_HOURS + 1) * HOUR_MS;

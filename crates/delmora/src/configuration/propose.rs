@@ -65,6 +65,10 @@ struct Operations {
     /// Retires validators. To replace a validator's key, also add its new entry.
     #[arg(long, value_name = "INDEX", num_args = 1..)]
     remove_validator: Vec<u16>,
+    /// Gives validators the keys of these entries of `delmora keygen governance`. Only those approve
+    /// their later changes. It needs protocol version 4 in force.
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    set_governance_key: Vec<PathBuf>,
     /// Changes where validators run.
     #[arg(long, value_name = "INDEX,REGION,HOST:PORT", num_args = 1.., value_parser = parse_move)]
     move_validator: Vec<Operation>,
@@ -165,6 +169,7 @@ impl Operations {
             .iter()
             .try_for_each(|path| proposal.set_member_key(path))?;
         (self.rotate_member_key.iter()).try_for_each(|path| proposal.rotate_member_key(path))?;
+        (self.set_governance_key.iter()).try_for_each(|path| proposal.set_governance_key(path))?;
         self.add_validator
             .iter()
             .try_for_each(|path| proposal.add_validator(path))?;

@@ -149,8 +149,10 @@ fn describe_configuration(configuration: &Configuration) -> Vec<String> {
         configuration.get_validator_count()
     ));
     for info in configuration.get_validators() {
+        let governance =
+            (info.governance_key).map_or(String::new(), |key| format!(", governance key {key}"));
         lines.push(format!(
-            "validator {}: key {} {}",
+            "validator {}: key {} {}{governance}",
             info.index,
             info.public_key,
             describe_location(&info.region, &info.address)

@@ -9,7 +9,7 @@ use crate::operators::{approve_change, start_network};
 use crate::support::*;
 
 const PIN: &str = "correct-pin";
-const TOKEN_OPTIONS: &str =
+pub const TOKEN_OPTIONS: &str =
     "--pkcs11-module /usr/lib/softhsm/libsofthsm2.so --token-label bank --pin-file pin";
 
 fn write_pin(directory: &Path, text: &str, mode: u32) {
@@ -17,7 +17,7 @@ fn write_pin(directory: &Path, text: &str, mode: u32) {
     fs::set_permissions(directory.join("pin"), Permissions::from_mode(mode)).unwrap();
 }
 
-fn create_token(directory: &Path) {
+pub fn create_token(directory: &Path) {
     fs::create_dir(directory.join("tokens")).unwrap();
     let config = format!("directories.tokendir = {}/tokens\n", directory.display());
     fs::write(directory.join("softhsm.conf"), config).unwrap();
@@ -31,7 +31,7 @@ fn create_token(directory: &Path) {
 
 /// Runs `delmora`, which must exit with `status` and print `expected` but no PIN. Returns all that it printed.
 #[track_caller]
-fn run_with_token(directory: &Path, arguments: &str, status: i32, expected: &str) -> String {
+pub fn run_with_token(directory: &Path, arguments: &str, status: i32, expected: &str) -> String {
     let mut command = build_command(directory, arguments);
     command.env("SOFTHSM2_CONF", directory.join("softhsm.conf"));
     let output = command.env("RUST_LOG", "trace").output().unwrap();

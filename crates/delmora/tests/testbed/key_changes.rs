@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::configuration::{PAY, assert_key_is_refused, start_client};
+use crate::hardware_keys::{TOKEN_OPTIONS, create_token, run_with_token};
 use crate::local_network::{Host, LocalNetwork};
 use crate::operators::*;
 use crate::support::*;
@@ -137,5 +138,98 @@ fn a_planned_change_of_a_member_key_fails_no_payment() {
         path,
         "verify --receipts receipts.jsonl --genesis genesis.json",
     );
+    replay_archive(&network, validators);
+}
+
+#[test]
+fn governance_keys_replace_voting_keys_in_approvals_and_one_is_in_a_token() {
+    let (network, mut validators) = start_validators();
+    let (directory, runtime) = (network.create_operator_directory(), Runtime::new().unwrap());
+    let (path, member_key) = (directory.path(), &network.keys.member_keys[0].secret_key);
+    let payer = Payer::start_payments(&runtime, &start_client(&runtime, path), member_key.clone());
+    create_token(path);
+    let token_options = format!("--key-label approvals {TOKEN_OPTIONS}");
+    let entries = [(0, &*token_options), (1, "")].map(|(index, options)| {
+        let keygen = format!("keygen governance --validator-key-file key-{index}.json --key-file governance-{index}.json {options}");
+        let output = run_with_token(path, &keygen, 0, "public_key ");
+        format!("exchange/governance-keys/{}.json", output.split_whitespace().nth(1).unwrap())
+    });
+    assert!(
+        !fs::read_to_string(path.join("governance-0.json"))
+            .unwrap()
+            .contains("secret_key")
+    );
+
+    // Neither an entry nor a proposal can attach a governance key to another validator.
+    let [first_key, third_key] = [0, 2].map(|index| {
+        network.keys.validator_keys[index]
+            .get_public_key()
+            .to_string()
+    });
+    let write_forgery = |name: &str| {
+        let text = fs::read_to_string(path.join(name)).unwrap();
+        fs::write(
+            path.join("forged.json"),
+            text.replace(&first_key, &third_key),
+        )
+        .unwrap();
+    };
+    write_forgery(&entries[0]);
+    assert_fails_with(
+        path,
+        "configuration propose --set-governance-key forged.json --config member.toml",
+        "not signed by",
+    );
+    let submit = approve_change(
+        path,
+        "keys",
+        &format!("--set-governance-key {}", entries.join(" ")),
+        0..3,
+    );
+    write_forgery("keys.json");
+    assert_fails_with(
+        path,
+        "configuration show forged.json --genesis genesis.json",
+        "not signed by",
+    );
+    for _ in 0..2 {
+        assert_prints(path, &submit, "(configuration 1)");
+    }
+    assert_prints(
+        path,
+        "configuration show --config member.toml",
+        ", governance key ",
+    );
+    depend_on_state_sync(&network, &mut validators);
+
+    let propose =
+        "configuration propose --suspend-member 1 --output next.json --config member.toml";
+    let description = run_successfully(path, propose);
+    let hash = (description
+        .lines()
+        .find_map(|line| line.strip_prefix("change_hash ")))
+    .unwrap();
+    for (key_file, status, expected) in [
+        (
+            "key-0",
+            1,
+            "validator 0 approves only with its governance key",
+        ),
+        ("governance-0", 0, "validator 0 approved"),
+        ("governance-1", 0, "validator 1 approved"),
+        ("key-2", 0, "validator 2 approved"),
+    ] {
+        let approve = format!(
+            "configuration approve next.json --genesis genesis.json --key-file {key_file}.json --change-hash {hash}"
+        );
+        run_with_token(path, &approve, status, expected);
+    }
+    let approvals = "next.approval-0.json next.approval-1.json next.approval-2.json";
+    assert_prints(
+        path,
+        &format!("configuration submit next.json {approvals} --config member.toml"),
+        "(configuration 2)",
+    );
+    payer.finish_payments(&runtime);
     replay_archive(&network, validators);
 }

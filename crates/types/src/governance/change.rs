@@ -1,6 +1,7 @@
 //! What operators approve (G1).
 
 use std::collections::HashMap;
+use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -105,6 +106,12 @@ pub enum Operation {
     /// From protocol version 4 on, gives a member with one key a new one. Its present key stays valid
     /// as `previous_key`.
     RotateMemberKey { id: MemberId, public_key: PublicKey },
+    /// From protocol version 4 on, makes `governance_key` the only key that approves later changes for the
+    /// validator whose voting key is `validator_key`.
+    SetGovernanceKey {
+        validator_key: PublicKey,
+        governance_key: PublicKey,
+    },
 }
 
 impl Operation {
@@ -135,6 +142,7 @@ impl Operation {
                 Self::RequireFaultMargin { .. }
                     | Self::SetDirectoryEntry { .. }
                     | Self::RotateMemberKey { .. }
+                    | Self::SetGovernanceKey { .. }
             )
     }
 
@@ -225,11 +233,18 @@ impl Change {
         }
     }
 
-    /// Refuses a member key that one of the `participants` of a key generation has, which would block
-    /// later changes. It is a rule of admission, and no part of execution.
-    pub(super) fn check_member_keys(&self, participants: &[Participant]) -> Result<()> {
-        (self.operations.iter().filter_map(Operation::get_member_key))
-            .try_for_each(|member_key| check_distinct_keys([member_key], participants))
+    /// Refuses a member's or a governance key that one of the `participants` of a key generation has, which
+    /// would block later changes. It is a rule of admission, and no part of execution.
+    pub(super) fn check_new_keys(&self, participants: &[Participant]) -> Result<()> {
+        let get_new_key = |operation: &Operation| match *operation {
+            Operation::SetGovernanceKey {
+                validator_key,
+                governance_key,
+            } => Some((governance_key, KeyOwner::Operator(validator_key))),
+            _ => (operation.get_member_key()).map(|(id, key)| (key, KeyOwner::Member(id))),
+        };
+        (self.operations.iter().filter_map(get_new_key))
+            .try_for_each(|new_key| check_distinct_keys([new_key], participants))
     }
 
     /// Iterates over the operations for which [`Operation::is_state_operation`] holds.
@@ -255,7 +270,7 @@ impl Change {
         staying.count() + added.count()
     }
 
-    /// Returns the bytes that an operator signs with its validator's key.
+    /// Returns the bytes that an operator signs with its validator's approval key.
     pub fn build_approval_message(&self, network_id: &Hash) -> Vec<u8> {
         build_signed_message("delmora/v2/approval", &[&self.compute_hash(network_id).0])
     }
@@ -324,6 +339,20 @@ impl Change {
                         region,
                         address,
                     });
+                }
+                Operation::SetGovernanceKey {
+                    validator_key,
+                    governance_key,
+                } => {
+                    governance_key.validate_point()?;
+                    let validator = (contents.validators.iter_mut())
+                        .find(|validator| validator.public_key == validator_key);
+                    let reason = format_args!(
+                        "no validator has {validator_key}; a joining one gets its governance key once its set is scheduled"
+                    );
+                    validator
+                        .ok_or_else(|| Error::reject_field("validator_key", reason))?
+                        .governance_key = Some(governance_key);
                 }
                 Operation::RemoveValidator { index } => {
                     let validator = contents
@@ -419,9 +448,14 @@ impl Change {
         let mut participants: Vec<_> = contents.validators.iter().map(Participant::from).collect();
         let changes_validators = !added.is_empty() || !removed.is_empty();
         participants.append(&mut added);
-        let member_keys = (contents.members.iter())
-            .flat_map(|member| member.iter_keys().map(|key| (member.id, key)));
-        check_distinct_keys(member_keys, &participants)?;
+        let member_keys = (contents.members.iter()).flat_map(|member| {
+            member
+                .iter_keys()
+                .map(|key| (key, KeyOwner::Member(member.id)))
+        });
+        let governance_keys = (contents.validators.iter())
+            .filter_map(|info| Some((info.governance_key?, KeyOwner::Operator(info.public_key))));
+        check_distinct_keys(member_keys.chain(governance_keys), &participants)?;
         participants.retain(|participant| !removed.contains(&participant.index));
         participants.sort_by_key(|participant| participant.index);
         check_range(
@@ -458,25 +492,43 @@ impl Change {
     }
 }
 
+#[derive(Clone, Copy)]
+enum KeyOwner {
+    Member(MemberId),
+    Validator(ValidatorIndex),
+    /// Of the validator with this voting key.
+    Operator(PublicKey),
+}
+
+impl fmt::Display for KeyOwner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(id) => write!(formatter, "member {id}"),
+            Self::Validator(index) => write!(formatter, "validator {index}"),
+            Self::Operator(key) => {
+                write!(formatter, "the operator of the validator with key {key}")
+            }
+        }
+    }
+}
+
 fn check_distinct_keys(
-    member_keys: impl IntoIterator<Item = (MemberId, PublicKey)>,
+    keys: impl IntoIterator<Item = (PublicKey, KeyOwner)>,
     participants: &[Participant],
 ) -> Result<()> {
-    let members = (member_keys.into_iter()).map(|(id, key)| (key, "member", id.0));
-    let validators = (participants.iter()).map(|participant| {
+    let validator_keys = (participants.iter()).map(|participant| {
         (
             participant.public_key,
-            "validator",
-            participant.index.0.into(),
+            KeyOwner::Validator(participant.index),
         )
     });
     let mut owners = HashMap::new();
-    for (key, role, number) in members.chain(validators) {
-        if let Some((first_role, first_number)) = owners.insert(key, (role, number)) {
+    for (key, owner) in keys.into_iter().chain(validator_keys) {
+        if let Some(first_owner) = owners.insert(key, owner) {
             return Err(Error::reject_field(
                 "public_key",
                 format_args!(
-                    "{key} is already in use: {first_role} {first_number} and {role} {number} cannot share it; give one of them another key in this change, which for an existing member is --set-member-key"
+                    "{key} is already in use: {first_owner} and {owner} cannot share it; give one of them another key in this change, which for an existing member is --set-member-key"
                 ),
             ));
         }

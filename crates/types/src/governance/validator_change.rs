@@ -345,6 +345,7 @@ impl ValidatorChange {
                 ValidatorInfo {
                     index,
                     public_key,
+                    governance_key: staying.and_then(|validator| validator.governance_key),
                     region,
                     address,
                     coin_public_share,

@@ -83,10 +83,18 @@ impl Chain {
     }
 
     pub fn sign_change(&self, change: Change) -> GovernanceRecord {
-        let approvals = self.sign_by_quorum(
+        let (latest, message) = (
             self.get_governance().get_latest(),
-            &change.build_approval_message(&self.network_id),
+            change.build_approval_message(&self.network_id),
         );
+        let approvals = (latest.get_validators()[..latest.get_quorum()].iter())
+            .map(|signer| {
+                (
+                    signer.index,
+                    self.find_key(*signer.get_approval_key()).sign(&message),
+                )
+            })
+            .collect();
         GovernanceRecord::Change { change, approvals }
     }
 

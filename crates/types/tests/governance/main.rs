@@ -5,6 +5,7 @@ mod changes;
 #[path = "../common/mod.rs"]
 mod common;
 mod directory;
+mod governance_keys;
 mod key_generation;
 mod key_overlap;
 mod privacy;

@@ -11,8 +11,8 @@ use crate::governance::{
     Amendment, Change, GovernanceRecord, Operation, ValidatorAction, ValidatorChange,
 };
 use crate::{
-    Configuration, ConfigurationContents, Error, GenesisVerifier, MemberId, MemberInfo,
-    ProtocolVersion, PublicKey, Result, Signature, Slot, ValidatorIndex,
+    Configuration, ConfigurationContents, Error, MemberId, MemberInfo, ProtocolVersion, PublicKey,
+    Result, Signature, Slot, ValidatorIndex,
 };
 
 /// Each costs a multi-exponentiation. Later ones are skipped, and their dealers send them again.
@@ -86,11 +86,7 @@ impl<'a> Executor<'a> {
                     "record",
                     "a block checks the approvals of at most f + 1 changes"
                 );
-                approvals.verify(
-                    &change.build_approval_message(&network_id),
-                    latest.get_quorum(),
-                    &GenesisVerifier::new(latest),
-                )?;
+                latest.verify_approvals(&change.build_approval_message(&network_id), &approvals)?;
                 self.execute_change(&change)
             }
             GovernanceRecord::Suspension {
@@ -176,7 +172,7 @@ impl<'a> Executor<'a> {
         ensure!(
             rules.has_permanent_ids() || !change.operations.iter().any(Operation::needs_version_4),
             "operations",
-            "key rotations, directory entries, limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
+            "key rotations, governance keys, directory entries, limits on ids, terms of settlement, leader regions and fault margins need protocol version 4, and version {version} is in force; propose them once the switch has taken effect"
         );
         let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
         ensure!(

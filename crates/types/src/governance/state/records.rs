@@ -37,7 +37,7 @@ impl Governance {
     /// Refuses the changes that are wrong, although execution accepts them in some protocol version.
     fn check_admission(&self, change: &Change) -> Result<()> {
         if let Some(validator_change) = self.get_validator_change() {
-            change.check_member_keys(validator_change.get_participants())?;
+            change.check_new_keys(validator_change.get_participants())?;
         }
         self.state.check_cancellation(change)
     }
