@@ -246,8 +246,8 @@ def test_the_commands_never_report_a_paid_uetr_as_cancelled(network: Network, tm
     (received,) = list_received(network, paid.uetr)
     assert run_transfer("cancel", "--id", received["id"])[:2] == (1, "finalized")
 
-    for subject in (["--id", "INV-1", "--ledger-ids"], ["--id", "INV-1", "--member", 3]):
-        exit_status, status, reason = run_transfer("cancel", *subject)
+    for option in ("--ledger-ids", "--member=3"):
+        exit_status, status, reason = run_transfer("cancel", "--id", "INV-1", option)
         assert (exit_status, status, "nothing about another id" in reason) == (0, "cancelled", True)
     assert "may be paid" in run_transfer("status", "--id", "INV-1")[2]
     rows.write_text("creditor_member,amount,currency\n1,1.00,EUR\n")

@@ -88,9 +88,11 @@ def test_no_id_is_paid_again_after_the_deduplication_window(tmp_path):
 
 def test_a_member_with_a_gateway_cancels_only_ledger_ids(tmp_path):
     with run_devnet(tmp_path / "net", "--gateways", "1") as devnet:
-        for has_ledger_ids, expected in [(False, (Status.REJECTED, False)), (True, (Status.CANCELLED, True))]:
+        for has_ledger_ids, expected in [(False, (Status.INDETERMINATE, False)), (True, (Status.CANCELLED, True))]:
             with devnet.network.create_client(has_ledger_ids=has_ledger_ids) as client:
-                assert list_states(client.cancel_transfers(0, [uuid4()])) == [expected]
+                results = client.cancel_transfers(0, [uuid4()])
+            assert list_states(results) == [expected]
+            assert has_ledger_ids or "nothing was cancelled" in results[0].reason
 
 
 def test_a_cancellation_and_its_payment_exclude_each_other(devnet, tmp_path):

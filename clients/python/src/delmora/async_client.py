@@ -123,8 +123,8 @@ class AsyncClient:
         """Make sure that no attempt with one of `ids` takes effect later. The client needs the debtor's key.
 
         A result is CANCELLED, or FINALIZED if the payment came first. The payment is open unless `is_final`.
-        A gateway pays some UETRs under other ids. So for a member with one, an unused id is REJECTED unless the
-        client's `has_ledger_ids` states that `ids` are those that were signed.
+        A gateway pays some UETRs under other ids. So for a member with one, an unused id stays INDETERMINATE
+        unless the client's `has_ledger_ids` states that `ids` are those that were signed.
         """
         return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, list(ids), self._secret_keys))
 
