@@ -29,8 +29,4 @@ A roster's id does not cover its format's version, so only the current format is
 It makes one exception, the limit in [identity-rules.md](identity-rules.md): a UUIDv7 that version 3 paid over a window before its time, until its import.
 The banks of the benchmarks now use dated ids, as the libraries do.
 
-## Not built: an overlap of a member's keys
-
-A planned change of a key invalidates the member's transfers in flight. Accepting both keys for a while would avoid that, but a transfer does not name its key.
-`Configuration::accepts_transfer` infers that a transfer verified under one configuration is valid under another if the member's key is equal, and with two keys that inference is wrong when the old one is dropped.
-Each batch would have to record the keys that verified it, or be verified again at that point. A client that signs again with the successor key needs no change of the protocol, and is the cheaper option.
+An overlap of a member's keys was first left out; [key-changes.md](key-changes.md) has it.
