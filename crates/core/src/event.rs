@@ -71,6 +71,7 @@ pub enum Event {
     ReportedIsolation,
     ReportedSlowDisk,
     ReportedCatchUp,
+    ReportedOverload,
     ReportedRoundTrip,
     ReportedOmission,
     VerificationPaused,

@@ -47,6 +47,9 @@ pub enum Input {
     DuplicateKeyReported(bool),
     /// Whether the WAL or the archive cannot be written, so that signing stalls. It may be repeated.
     DiskFailureReported(bool),
+    /// The percentage of the last [`crate::LOAD_INTERVAL_MS`] in which the busiest thread that handles
+    /// peers' messages was not idle (L8).
+    LoadMeasured(u8),
     /// An operator's order to sign despite lost state or a floor, if the chain is halted after this slot (R6.4).
     OverrideSigningFloor(Slot),
     /// Runs whose signatures the driver verified. Its quota counts each until the last clone is dropped,

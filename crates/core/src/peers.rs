@@ -81,6 +81,8 @@ pub(crate) struct Peers {
     resumed_ms: u64,
     /// The validators that report a slow disk.
     slow_disk_count: usize,
+    /// Until this time no leader is skipped for an overload, since most validators have lately reported one.
+    common_overload_until_ms: u64,
     /// See [`Peers::is_lag_common`].
     common_lag_until_ms: u64,
     /// Increases with each recomputation.
@@ -107,6 +109,7 @@ impl Peers {
             first_quorum_ms: None,
             resumed_ms: 0,
             slow_disk_count: 0,
+            common_overload_until_ms: 0,
             common_lag_until_ms: 0,
             quorum_finalized: Slot(0),
             revision: 0,

@@ -51,6 +51,8 @@ pub(crate) struct SharedState {
     pub counters: CounterTable,
     pub connected_peer_count: AtomicUsize,
     pub is_stopping: AtomicBool,
+    /// The duration of the network thread's turns.
+    pub busy_time: Mutex<Duration>,
     process_id: u64,
     /// By validator index. A page is allocated at its first use.
     pages: Vec<OnceLock<Vec<PeerEntry>>>,
@@ -70,6 +72,7 @@ impl SharedState {
             counters: CounterTable::new(),
             connected_peer_count: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),
+            busy_time: Mutex::default(),
             process_id: rand::random(),
             pages: (0..PAGE_COUNT).map(|_| OnceLock::new()).collect(),
         };
@@ -231,6 +234,11 @@ impl Handle {
         peers
             .map(|peer| self.0.lock_peer(peer).get_counters())
             .collect()
+    }
+
+    /// Returns the time since the start in which the network thread was not waiting for events.
+    pub fn get_busy_time(&self) -> Duration {
+        *self.0.busy_time.lock()
     }
 
     /// Returns the counters of every lane and scope.

@@ -134,9 +134,11 @@ impl Reactor {
     /// Runs until `is_stopping` is set. Each turn serves the lanes in priority order.
     pub fn run_loop(mut self, mut handler: impl Handler) {
         let mut poll_events = Events::with_capacity(POLL_EVENT_COUNT);
-        let mut handler_deadline = None;
+        let (mut handler_deadline, mut turn_started_at) = (None, Instant::now());
         while !self.shared.is_stopping.load(Ordering::Acquire) {
+            *self.shared.busy_time.lock() += turn_started_at.elapsed();
             self.wait_for_turn(handler_deadline, &mut poll_events);
+            turn_started_at = Instant::now();
             let ready_links = self.shared.ready_links.begin_turn();
             let topology = self.shared.topology.lock().clone();
             if !Arc::ptr_eq(&topology, &self.topology) {

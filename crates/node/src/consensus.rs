@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use delmora_api::Api;
 use delmora_core::{Action, Event, Input, Membership, Now, Output, Replica, Restoration, Role};
@@ -24,6 +24,7 @@ use crate::outgoing::encode_message;
 use crate::runtime_record::RuntimeRecordFiles;
 use crate::signing_status::SigningLog;
 use crate::state::{CoreSnapshot, SharedState};
+use crate::thread_load::LoadSampler;
 use crate::wal::WalWriter;
 use crate::watchdog::TaskTimer;
 
@@ -68,6 +69,9 @@ pub(crate) struct ConsensusLoop {
     /// The count of [`Event::PeerFoundSilent`] in the last snapshot.
     silence_count: u64,
     signing_log: SigningLog,
+    /// The duration of all turns, without their waits.
+    busy_time: Duration,
+    load: LoadSampler,
 }
 
 impl ConsensusLoop {
@@ -93,6 +97,8 @@ impl ConsensusLoop {
             next_snapshot_ms: 0,
             silence_count: 0,
             signing_log: SigningLog::default(),
+            busy_time: Duration::ZERO,
+            load: LoadSampler::new(Instant::now()),
         }
     }
 
@@ -119,6 +125,8 @@ impl ConsensusLoop {
         }
         // A task includes the following wait, which is at most `MAX_WAIT_MS`.
         self.timer.restart_task();
+        let started_at = Instant::now();
+        self.report_load(now, started_at);
         let mut command_count = 0;
         while let Some(current) = command.take() {
             self.handle_command(now, current)?;
@@ -132,6 +140,7 @@ impl ConsensusLoop {
         self.publish_membership();
         self.dispatch_output(output);
         self.publish_snapshot(now);
+        self.busy_time += started_at.elapsed();
         self.deadline_ms = match command_count {
             MAX_COMMANDS_PER_TURN => 0,
             _ => (self.replica.get_next_deadline_ms()).min(now.monotonic_ms + MAX_WAIT_MS),
@@ -139,6 +148,20 @@ impl ConsensusLoop {
         match self.state.stop_reason.initialized() {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
+        }
+    }
+
+    fn report_load(&mut self, now: Now, instant: Instant) {
+        let read_busy_times = || {
+            let batch_lane_time = *self.state.batch_lane_busy_time.lock();
+            [
+                self.sinks.network.get_busy_time(),
+                batch_lane_time,
+                self.busy_time,
+            ]
+        };
+        if let Some(busy_percent) = self.load.poll_busy_percent(instant, read_busy_times) {
+            (self.replica).handle_input(now, Input::LoadMeasured(busy_percent));
         }
     }
 

@@ -5,7 +5,7 @@
 use std::mem;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use delmora_core::{FairQueue, Ingress, Input, Lane, Membership, Rejection, Setup};
 use delmora_network::Event;
@@ -126,10 +126,13 @@ impl SharedWorker {
     fn run_loop(&self, wake_ups: &Receiver<()>) {
         let mut timeout = Duration::MAX;
         while wake_ups.recv_timeout(timeout) != Err(RecvTimeoutError::Disconnected) {
-            let mut worker = self.worker.lock();
+            let (started_at, mut worker) = (Instant::now(), self.worker.lock());
             let arrivals = mem::take(&mut *self.arrivals.lock());
             let (command, is_group_full) = worker.process_group(arrivals);
             (command.into_iter()).for_each(|command| worker.inbox.send_command(command));
+            if worker.lane == Lane::Batch {
+                *worker.state.batch_lane_busy_time.lock() += started_at.elapsed();
+            }
             timeout = match worker.queue.get_retry_ms() {
                 Some(_) if is_group_full => Duration::ZERO,
                 Some(retry_ms) => worker.clock.get_time_until(retry_ms),

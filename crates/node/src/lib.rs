@@ -44,6 +44,7 @@ mod runtime_record;
 mod scheduler;
 mod signing_status;
 mod state;
+mod thread_load;
 mod threads;
 mod validator;
 mod wal;

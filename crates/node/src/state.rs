@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use delmora_core::{Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report};
 use delmora_storage::LedgerReader;
@@ -53,6 +54,8 @@ pub(crate) struct SharedState {
     pub network: OnceLock<delmora_network::Handle>,
     pub reply_credits: ReplyCredits,
     pub wal_health: Arc<DiskHealth>,
+    /// The time that the `in-batch` thread has worked.
+    pub batch_lane_busy_time: Mutex<Duration>,
 }
 
 impl Deref for SharedState {
@@ -81,6 +84,7 @@ impl SharedState {
             connections: Mutex::default(),
             membership: Mutex::new(membership),
             network: OnceLock::new(),
+            batch_lane_busy_time: Mutex::default(),
             wal_health: Arc::new(
                 DiskHealth::new("WAL").with_timer(node.watchdog.register_thread("wal")),
             ),

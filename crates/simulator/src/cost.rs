@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use delmora_core::LOAD_INTERVAL_MS;
 use delmora_types::{
     Block, Claim, Coin, CoinSecretShare, CoinShare, Configuration, Signature, Signer, TransferRef,
     ValidatorIndex, Verifier, iter_distinct_signatures,
@@ -88,7 +89,12 @@ enum Thread {
 pub(crate) struct Processor {
     /// Multiplies every cost. At 0, all work takes no time.
     cost_factor: u64,
+    /// Multiplies them again during a [`crate::Fault::SlowCpu`].
+    pub slowdown_factor: u64,
     foreground_idle_us: u64,
+    foreground_busy_us: u64,
+    /// The time of the last [`Self::poll_busy_percent`], and the foreground core's busy time until then.
+    load_sample_us: (u64, u64),
     background_idle_us: [u64; Thread::COUNT],
     history_idle_us: u64,
     /// The peers that have a frame in the current direction of the current step.
@@ -100,7 +106,10 @@ impl Processor {
     pub fn new(cost_factor: u64) -> Self {
         Self {
             cost_factor,
+            slowdown_factor: 1,
             foreground_idle_us: 0,
+            foreground_busy_us: 0,
+            load_sample_us: (0, 0),
             background_idle_us: [0; Thread::COUNT],
             history_idle_us: 0,
             framed_peers: ValidatorSet::default(),
@@ -109,15 +118,30 @@ impl Processor {
     }
 
     fn charge_time(&mut self, cost_us: u64) -> u64 {
-        let charged_us = self.cost_factor * cost_us;
+        let charged_us = self.cost_factor * self.slowdown_factor * cost_us;
         self.busy_us += charged_us;
         charged_us
     }
 
     /// Returns when the work ends.
     pub fn run_foreground(&mut self, now_us: u64, cost_us: u64) -> u64 {
-        self.foreground_idle_us = self.foreground_idle_us.max(now_us) + self.charge_time(cost_us);
+        let charged_us = self.charge_time(cost_us);
+        self.foreground_busy_us += charged_us;
+        self.foreground_idle_us = self.foreground_idle_us.max(now_us) + charged_us;
         self.foreground_idle_us
+    }
+
+    /// Once in [`LOAD_INTERVAL_MS`], returns the foreground core's load since the last result.
+    pub fn poll_busy_percent(&mut self, now_ms: u64) -> Option<u8> {
+        let (now_us, (sampled_us, previous_busy_us)) = (now_ms * 1_000, self.load_sample_us);
+        if now_us < sampled_us + 1_000 * LOAD_INTERVAL_MS {
+            return None;
+        }
+        let busy_us = self.foreground_busy_us - self.foreground_idle_us.saturating_sub(now_us);
+        self.load_sample_us = (now_us, busy_us);
+        Some(
+            (100 * busy_us.saturating_sub(previous_busy_us) / (now_us - sampled_us)).min(100) as u8,
+        )
     }
 
     /// Returns the milliseconds until the work ends.

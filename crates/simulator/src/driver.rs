@@ -133,6 +133,15 @@ impl Simulation {
         let now = self.read_clocks(node, monotonic_offset_ms);
         let (mut packets, start_us) = (Vec::new(), self.meter.get_total_us());
         let mut cost_us = cost::STEP_US;
+        if let Some(busy_percent) = self.nodes[node]
+            .processor
+            .poll_busy_percent(self.queue.now_ms)
+        {
+            let input = Input::LoadMeasured(busy_percent);
+            self.get_running_process(node)
+                .replica
+                .handle_input(now, input);
+        }
         self.nodes[node].processor.close_frames();
         for arrival in self.take_due_arrivals(node, now.monotonic_ms) {
             match arrival {

@@ -100,6 +100,11 @@ pub enum Fault {
         validators: ValidatorSet,
         delay_ms: u64,
     },
+    /// All work takes `factor` times as long, if the scenario charges costs.
+    SlowCpu {
+        validators: ValidatorSet,
+        factor: u64,
+    },
     /// Writes stop part-way and fail, and are retried.
     FullDisk(ValidatorSet),
     /// Requests to the cold stores fail.

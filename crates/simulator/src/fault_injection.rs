@@ -69,6 +69,7 @@ impl Simulation {
                 .disk
                 .file_system
                 .set_full(self.is_disk_full(node));
+            self.nodes[node].processor.slowdown_factor = self.compute_slowdown_factor(validator);
             let has_outage = self.iter_faults().any(|fault| matches!(fault, Fault::ColdStoreOutage(validators) if validators.contains(validator)));
             self.nodes[node]
                 .cold_disk
@@ -76,6 +77,14 @@ impl Simulation {
         }
         self.refresh_links();
         Ok(())
+    }
+
+    fn compute_slowdown_factor(&self, validator: ValidatorIndex) -> u64 {
+        let get_factor = |fault: &Fault| match fault {
+            Fault::SlowCpu { validators, factor } if validators.contains(validator) => *factor,
+            _ => 1,
+        };
+        self.iter_faults().map(get_factor).product()
     }
 
     pub(crate) fn find_crash(&self, validator: ValidatorIndex) -> Option<Crash> {

@@ -52,6 +52,12 @@ impl TransferSizes {
         mean_bytes: 200,
         max_bytes: 200,
     };
+    /// Each stands for twenty transfers of the peak.
+    pub const PEAK: Self = Self {
+        min_bytes: 4_200,
+        mean_bytes: 4_200,
+        max_bytes: 4_200,
+    };
     pub const LARGE: Self = Self {
         min_bytes: 200,
         mean_bytes: 420,

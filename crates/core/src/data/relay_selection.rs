@@ -7,7 +7,7 @@ use crate::context::Context;
 
 /// The usable validators of one region.
 pub(crate) struct RelayCandidates {
-    /// Suspects (L6) and slow ones come last.
+    /// Suspects (L6) and slow ones come after the others, and overloaded ones (L8) last.
     validators: Vec<ValidatorIndex>,
     /// The number of the others, or of all if there is none.
     preferred_count: usize,
@@ -25,12 +25,19 @@ impl RelayCandidates {
         is_slow: impl Fn(ValidatorIndex) -> bool,
     ) -> Self {
         let usable = (members.iter().copied()).filter(|member| context.peers.can_forward(*member));
+        let (mut overloaded, mut usable): (Vec<_>, Vec<_>) =
+            usable.partition(|member| context.peers.is_overloaded(*member));
+        // Nobody gets more than twice its share of the work, which could overload it too.
+        overloaded.sort_by_key(|member| context.peers.is_slow_relay(*member));
+        usable
+            .extend(overloaded.drain(..overloaded.len().saturating_sub(usable.len()).div_ceil(2)));
         let is_slow = |member| context.peers.is_slow_relay(member) || is_slow(member);
-        let slow_count = usable.clone().filter(|member| is_slow(*member)).count();
-        let has_few_slow = 2 * slow_count <= usable.clone().count();
-        let (avoided, others) = usable.partition(|member| {
+        let slow_count = usable.iter().filter(|member| is_slow(**member)).count();
+        let has_few_slow = 2 * slow_count <= usable.len();
+        let (mut avoided, others): (Vec<_>, _) = usable.into_iter().partition(|member| {
             context.suspects.contains(*member) || (has_few_slow && is_slow(*member))
         });
+        avoided.append(&mut overloaded);
         Self::from_parts(others, avoided)
     }
 

@@ -19,6 +19,8 @@ const ALARMS_PER_SILENCE: u64 = 2;
 const GAP_DECAY_HEARTBEATS: u32 = 4;
 /// A duration of fsyncs grows by this much each time that it is passed on, so that old and distant ones fade.
 const SYNC_HOP_MS: u64 = 10;
+/// The same for a load.
+const LOAD_HOP_PERCENT: u8 = 5;
 
 #[derive(Default)]
 struct Watch {
@@ -26,6 +28,8 @@ struct Watch {
     interval_ms: Option<u64>,
     /// See [`Heartbeat::sync_ms`].
     sync_ms: u64,
+    /// See [`Heartbeat::busy_percent`].
+    busy_percent: u8,
     last_heartbeat_ms: u64,
     heartbeat_count: u32,
     /// The longest recent time between two heartbeats, which covers retransmissions and scheduling delays.
@@ -95,6 +99,7 @@ impl Heartbeats {
         context: &Context,
         outbox: &mut Outbox,
         sync_ms: u64,
+        busy_percent: u8,
     ) -> u64 {
         let (now_ms, peers) = (context.now.monotonic_ms, &context.peers);
         if now_ms < self.next_send_ms {
@@ -121,6 +126,9 @@ impl Heartbeats {
         let heartbeat = Liveness::Heartbeat(Heartbeat {
             interval_ms,
             sync_ms,
+            busy_percent: (self.get_lowest_busy_percent()).map_or(busy_percent, |percent| {
+                busy_percent.min(percent.saturating_add(LOAD_HOP_PERCENT))
+            }),
         });
         outbox.send_message(watchers, Message::Liveness(heartbeat));
         self.next_send_ms
@@ -135,7 +143,7 @@ impl Heartbeats {
     ) -> u64 {
         let (now_ms, interval_ms) = (context.now.monotonic_ms, heartbeat.interval_ms.into());
         let watch = self.watches.entry(sender).or_default();
-        watch.sync_ms = heartbeat.sync_ms.into();
+        (watch.sync_ms, watch.busy_percent) = (heartbeat.sync_ms.into(), heartbeat.busy_percent);
         watch.heartbeat_count = watch.heartbeat_count.wrapping_add(1);
         if watch.heartbeat_count.is_multiple_of(GAP_DECAY_HEARTBEATS) {
             watch.max_gap_ms = watch.max_gap_ms.saturating_sub(1);
@@ -150,11 +158,21 @@ impl Heartbeats {
             + (context.peers.get_timing()).get_heartbeat_timeout_ms(interval_ms, watch.max_gap_ms)
     }
 
+    fn iter_current_watches(&self) -> impl Iterator<Item = &Watch> {
+        let watches = self.watches.values();
+        watches.filter(|watch| watch.interval_ms.is_some() && watch.alarm_count == 0)
+    }
+
+    /// Returns the lowest typical load that a watched peer reports.
+    pub fn get_lowest_busy_percent(&self) -> Option<u8> {
+        self.iter_current_watches()
+            .map(|watch| watch.busy_percent)
+            .min()
+    }
+
     /// Returns the lowest typical duration of an fsync that a watched peer reports.
     pub fn get_fastest_sync_ms(&self) -> Option<u64> {
-        let watches = self.watches.values();
-        let current = watches.filter(|watch| watch.interval_ms.is_some() && watch.alarm_count == 0);
-        current.map(|watch| watch.sync_ms).min()
+        self.iter_current_watches().map(|watch| watch.sync_ms).min()
     }
 
     pub fn stop_watching(&mut self, peer: ValidatorIndex) {

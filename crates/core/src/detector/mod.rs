@@ -5,6 +5,7 @@ mod disk;
 mod execution;
 mod health;
 mod heartbeats;
+mod load;
 mod rate_limit;
 
 use delmora_types::ValidatorIndex;
@@ -13,6 +14,7 @@ use self::disk::DiskMonitor;
 use self::execution::ExecutionMonitor;
 pub(crate) use self::health::HealthReporter;
 use self::heartbeats::Heartbeats;
+use self::load::LoadMonitor;
 use self::rate_limit::RateLimit;
 use crate::context::Context;
 use crate::data::BlockStore;
@@ -43,6 +45,7 @@ pub(crate) struct FailureDetector {
     heartbeats: Heartbeats,
     disk: DiskMonitor,
     execution: ExecutionMonitor,
+    load: LoadMonitor,
     peers: ValidatorTable<PeerState>,
     /// The peers whose probe the next poll sends.
     unsent_probes: Vec<ValidatorIndex>,
@@ -70,6 +73,16 @@ impl FailureDetector {
     pub fn record_sync(&mut self, context: &Context, requested_ms: u64) {
         let duration_ms = context.now.monotonic_ms - requested_ms;
         (self.disk).record_sync(requested_ms, duration_ms, self.get_slow_sync_ms(context));
+    }
+
+    pub fn record_load(&mut self, context: &Context, busy_percent: u8) {
+        let peer_percent = self.heartbeats.get_lowest_busy_percent().unwrap_or(u8::MAX);
+        (self.load).record_load(context.now.monotonic_ms, busy_percent, peer_percent);
+    }
+
+    /// L8.
+    pub fn is_overloaded(&self, context: &Context) -> bool {
+        self.load.is_overloaded(context.now.monotonic_ms)
     }
 
     /// L8. An fsync that does not complete counts too.
@@ -176,9 +189,12 @@ impl FailureDetector {
             if delay_ms > context.peers.get_timing().get_probe_slack_ms() / 2 {
                 context.peers.record_own_pause();
             }
-            let heartbeat_ms =
-                self.heartbeats
-                    .send_due_heartbeats(context, outbox, self.disk.get_typical_ms());
+            let heartbeat_ms = self.heartbeats.send_due_heartbeats(
+                context,
+                outbox,
+                self.disk.get_typical_ms(),
+                self.load.get_typical_percent(),
+            );
             let watch_ms = self.raise_alarms(context, outbox);
             let probe_ms = self.check_probes(context, outbox);
             self.next_check_ms = heartbeat_ms.min(watch_ms).min(probe_ms);

@@ -24,6 +24,8 @@ pub struct Heartbeat {
     pub interval_ms: u16,
     /// The typical duration of an fsync at the sender or near it, with which the recipient compares its own.
     pub sync_ms: u16,
+    /// The same for the share of the time in which its busiest thread works.
+    pub busy_percent: u8,
 }
 
 /// What a validator has observed of itself and of the recipient. All is false by default.
@@ -35,6 +37,8 @@ pub struct Health {
     pub is_disk_slow: bool,
     /// The sender executes its certified blocks late, so it declines to lead and to relay.
     pub is_lagging: bool,
+    /// The sender is short of CPU time, so batches wait in its queues. It declines to relay and to serve them.
+    pub is_overloaded: bool,
     /// The recipient has not answered the sender's probe.
     pub is_recipient_silent: bool,
 }

@@ -33,10 +33,15 @@ impl Peers {
         (self.peers[peer].health, self.is_stale) = ((health, expiry_ms), true);
     }
 
-    pub fn set_own_health(&mut self, is_disk_slow: bool, is_lagging: bool) {
+    pub fn set_own_health(&mut self, is_disk_slow: bool, is_lagging: bool, is_overloaded: bool) {
         let (health, _) = &mut self.peers[self.own_index].health;
-        self.is_stale |= (health.is_disk_slow, health.is_lagging) != (is_disk_slow, is_lagging);
-        (health.is_disk_slow, health.is_lagging) = (is_disk_slow, is_lagging);
+        let current = Health {
+            is_disk_slow,
+            is_lagging,
+            is_overloaded,
+            ..*health
+        };
+        self.is_stale |= std::mem::replace(health, current) != current;
     }
 
     pub fn record_own_pause(&mut self) {
@@ -85,6 +90,10 @@ impl Peers {
         let (own_health, _) = &mut self.peers[self.own_index].health;
         own_health.is_isolated = self.first_quorum_ms.is_some() && (is_unheard || !has_quorum);
         self.slow_disk_count = self.count_validators(|peer| self.get_health(peer).is_disk_slow);
+        let overloaded_count = self.count_validators(|peer| self.is_overloaded(peer));
+        if 2 * overloaded_count > self.committee.get_validator_count() {
+            self.common_overload_until_ms = self.now_ms + COMMON_LAG_HOLD_MS;
+        }
         let lagging_count = self.count_validators(|peer| self.get_health(peer).is_lagging);
         if lagging_count > self.committee.get_max_faults() {
             self.common_lag_until_ms = self.now_ms + COMMON_LAG_HOLD_MS;
@@ -166,7 +175,13 @@ impl Peers {
     pub fn is_slow_leader(&self, leader: ValidatorIndex) -> bool {
         self.has_slow_disk(leader)
             || self.peers[leader].is_lagging
+            || (self.is_overloaded(leader) && self.common_overload_until_ms <= self.now_ms)
             || (self.get_health(leader).is_lagging && !self.is_lag_common())
+    }
+
+    /// L8: returns whether `validator`, which may be this one, reports that it is short of CPU time.
+    pub fn is_overloaded(&self, validator: ValidatorIndex) -> bool {
+        self.get_health(validator).is_overloaded
     }
 
     /// L8: returns whether over `f` validators have lately reported a lag, so that every quorum has one.

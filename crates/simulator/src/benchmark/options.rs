@@ -19,6 +19,10 @@ pub enum Benchmark {
     LargeTransfers,
     /// 38,000 transfers a second.
     FullBlocks,
+    /// The bytes of 300,000 transfers a second, as 15,000 large ones, with blocks of 32 MB and 2.5 Gbit/s.
+    PeakBurst,
+    /// The same, and in every 5 s another `f` validators are three times slower for the outage.
+    PeakUneven,
     /// us-east freezes.
     RegionOutage,
     /// `f` validators freeze, those of us-east first.
@@ -85,7 +89,15 @@ pub struct BenchmarkOptions {
         value_parser = clap::value_parser!(u32).range(10..)
     )]
     pub rate: u32,
-    #[arg(long, default_value_t = 2_000_000)]
+    /// 32 MB at the peak.
+    #[arg(
+        long,
+        default_value_t = 2_000_000,
+        default_value_ifs([
+            ("benchmark", "peak-burst", "32000000"),
+            ("benchmark", "peak-uneven", "32000000"),
+        ])
+    )]
     pub max_block_bytes: usize,
     #[arg(long, default_value_t = delmora_core::Config::default().seal_margin_ms)]
     pub seal_margin_ms: u64,
@@ -104,7 +116,11 @@ pub struct BenchmarkOptions {
     #[arg(
         long,
         default_value_t = 1_000,
-        default_value_if("machine_costs", "true", "300"),
+        default_value_ifs([
+            ("benchmark", "peak-burst", "2500"),
+            ("benchmark", "peak-uneven", "2500"),
+            ("machine_costs", "true", "300"),
+        ]),
         value_parser = clap::value_parser!(u64).range(1..)
     )]
     pub link_mbit_s: u64,
@@ -121,13 +137,14 @@ pub struct BenchmarkOptions {
     /// Seconds after the load at which open transfers count as unfinished.
     #[arg(long, default_value_t = 10)]
     pub drain_timeout_s: u32,
-    /// Seconds of each outage or surge. 2 in `laggards`; 5 in `gray-failure`, `repeated-halts` and
+    /// Seconds of each outage or surge. 2 in `laggards`; 3 in `peak-uneven`; 5 in `gray-failure`, `repeated-halts` and
     /// `saturation`; 20 in `retry-storm` and `expiring-backlog`.
     #[arg(
         long,
         default_value_t = 10,
         default_value_ifs([
             ("benchmark", "laggards", "2"),
+            ("benchmark", "peak-uneven", "3"),
             ("benchmark", "gray-failure", "5"),
             ("benchmark", "repeated-halts", "5"),
             ("benchmark", "saturation", "5"),
@@ -171,6 +188,7 @@ impl BenchmarkOptions {
     pub(super) fn get_transfer_sizes(&self) -> TransferSizes {
         match self.benchmark {
             Benchmark::LargeTransfers => TransferSizes::LARGE,
+            Benchmark::PeakBurst | Benchmark::PeakUneven => TransferSizes::PEAK,
             _ => TransferSizes::REFERENCE,
         }
     }

@@ -18,6 +18,10 @@ pub(super) const SETTLING_MS: u64 = 7_000;
 const ACTIVATION_MS: u64 = 20_000;
 /// Shorter than the backlog of a halt of 5 s at the reference load.
 const HALT_GAP_MS: u64 = 2_000;
+const SLOWDOWN_COUNT: usize = 3;
+const SLOWDOWN_GAP_MS: u64 = 2_000;
+/// The foreground core does the work of two threads, each of which the testbed limits to a fifth of a core.
+const SLOWDOWN_FACTOR: u64 = 3;
 const SATURATION_FACTORS: [u64; 4] = [1, 2, 4, 10];
 
 /// A fault that ends.
@@ -72,6 +76,29 @@ fn select_faulty(benchmark: Benchmark, scenario: &Scenario) -> (ValidatorSet, Va
         Benchmark::Reconfiguration => ((0..scenario.joining_count).into(), none),
         _ => (none, none),
     }
+}
+
+/// Slows `f` validators, spread over the regions, and the next `f` in each of the following periods.
+fn list_slowdowns(options: &BenchmarkOptions, scenario: &Scenario, onset_ms: u64) -> Vec<Outage> {
+    let (count, outage_ms) = (scenario.get_max_faults(), options.outage_s * 1_000);
+    let create_outage = |round: usize| {
+        let start_ms = onset_ms + round as u64 * (outage_ms + SLOWDOWN_GAP_MS);
+        let validators = Vec::from_iter(scenario.get_validators().iter());
+        let validators = validators
+            .into_iter()
+            .cycle()
+            .skip(round * count)
+            .take(count)
+            .collect();
+        Outage {
+            interval_ms: start_ms..start_ms + outage_ms,
+            fault: Fault::SlowCpu {
+                validators,
+                factor: SLOWDOWN_FACTOR,
+            },
+        }
+    };
+    (0..SLOWDOWN_COUNT).map(create_outage).collect()
 }
 
 fn list_outages(
@@ -150,7 +177,10 @@ impl Schedule {
                 _ => ValidatorSet::default(),
             },
             returning,
-            outages: list_outages(options, returning, others, onset_ms),
+            outages: match options.benchmark {
+                Benchmark::PeakUneven => list_slowdowns(options, scenario, onset_ms),
+                _ => list_outages(options, returning, others, onset_ms),
+            },
             surges: (0..).zip(surge_rates).map(create_surge).collect(),
             has_halts: (frozen | returning).len() > scenario.get_max_faults(),
             base_rate,

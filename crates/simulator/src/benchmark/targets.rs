@@ -62,6 +62,9 @@ pub(super) fn list_limits(options: &BenchmarkOptions, schedule: &Schedule) -> Ve
         Benchmark::Healthy if !options.uneven => &[(P50Ms, 350.0), (P99Ms, 500.0)],
         Benchmark::Healthy | Benchmark::Uneven => &[(P99Ms, 560.0)],
         Benchmark::LargeTransfers => &[(P99Ms, 540.0)],
+        Benchmark::PeakBurst => &[(P99Ms, 800.0)],
+        // That of `peak-region-outage`, in which as many validators fail.
+        Benchmark::PeakUneven => &[(MaxLatencyMs, 2_000.0)],
         Benchmark::FullBlocks => &[(P99Ms, 650.0)],
         Benchmark::RegionOutage => &[
             (SettledP99Ms, 650.0),

@@ -47,6 +47,7 @@ impl Behavior for FalseAlarms {
                 is_isolated: false,
                 is_disk_slow: actor.random.random(),
                 is_lagging: actor.now_ms % 2_000 < 1_000,
+                is_overloaded: actor.now_ms % 3_000 < 1_500,
                 is_recipient_silent: true,
             };
             actor.broadcast(Message::Liveness(Liveness::Health(health)));

@@ -76,7 +76,13 @@ fn select_remote_peers(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
         .filter(|members| !members.contains(&context.own_index))
         .filter_map(|members| RelayCandidates::new(context, members).select_pair(offset)[0])
         .collect();
-    peers.sort_by_key(|peer| context.peers.get_round_trip_ms(*peer));
+    // A region that has just returned holds no recent batch.
+    peers.sort_by_key(|peer| {
+        (
+            context.peers.is_slow_relay(*peer),
+            context.peers.get_round_trip_ms(*peer),
+        )
+    });
     peers.truncate(if context.get_timing().is_congested() {
         1
     } else {
@@ -146,7 +152,7 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
         let mut fetches = std::mem::take(&mut store.fetcher.fetches);
         fetches.retain(|(slot, item), _| is_needed(context, store, *slot, *item));
         let timing = store.get_fetch_timing(context);
-        let reply_delays = &mut store.fetcher.reply_delays;
+        let (reply_delays, pushed_ms) = (&mut store.fetcher.reply_delays, &store.fetcher.pushed_ms);
         let reply_delay_ms = reply_delays.get_common_delay_ms(
             context.committee.iter_validators(),
             context.committee.get_max_faults(),
@@ -160,6 +166,18 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
             .range_mut(near_items.clone())
             .filter(|(_, fetch)| fetch.due_ms <= now_ms)
         {
+            // The batch is probably in this validator's own queues, and a reply would only lengthen them.
+            let is_overloaded =
+                matches!(item, Item::Batch(_)) && context.peers.is_overloaded(context.own_index);
+            if is_overloaded
+                && let Some(pushed_ms) = pushed_ms.range(..=slot).map(|(_, time_ms)| *time_ms).max()
+            {
+                fetch.due_ms =
+                    (pushed_ms + timing::PUSH_GAP_MS).min(fetch.added_ms + timing::MAX_DEFERRAL_MS);
+                if fetch.due_ms > now_ms {
+                    continue;
+                }
+            }
             let (mut peers, is_source_asked) = match fetch.attempt {
                 0 => {
                     let repairer = select_repairer(context, slot, item);
@@ -177,7 +195,7 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
             let is_congested =
                 matches!(item, Item::Batch(_)) && timing::are_replies_congested(reply_delay_ms);
             // No quorum waits for this validator once the slot is certified.
-            if is_congested || store.blocks.get_certificate(slot).is_some() {
+            if is_congested || is_overloaded || store.blocks.get_certificate(slot).is_some() {
                 peers.truncate(1);
             }
             let source = select_source(context, &store.pool, slot, item, fetch);
