@@ -99,10 +99,11 @@ impl Instance {
     }
 
     /// L4, L6: returns whether `view` has the slot's last responsive leader, not counting slow
-    /// ones if another is left. Skipping that leader would cost a coin view.
+    /// ones if another is left. Skipping that leader would cost a coin view. Earlier views are timed out,
+    /// so their leaders do not count even if they have recovered since.
     fn has_last_leader(&self, context: &Context, view: View) -> bool {
         let (leaders, peers) = (context.chain.get_leaders(self.slot), &context.peers);
-        let last = (leaders.iter().enumerate())
+        let last = (leaders.iter().enumerate().skip(view.0 as usize))
             .filter(|(_, leader)| peers.is_responsive(**leader))
             .max_by_key(|(_, leader)| !peers.is_slow_leader(**leader));
         last.is_some_and(|(index, _)| index == view.0 as usize)
