@@ -8,8 +8,9 @@ use delmora_mempool::{BodyId, Run, Selection, is_decisive, to_body_id};
 use delmora_storage::LedgerReader;
 use delmora_types::{Slot, TransferKey, TransferRef};
 
-/// The index reads the entries of this many keys in parallel.
-const LOOKUP_GROUP_KEY_COUNT: usize = 4_096;
+/// The memory of the runs that are looked up together, so that the index reads each page once for
+/// all of them. At the peak the WAL holds several hundred thousand transfers that are decided.
+const LOOKUP_GROUP_BYTES: usize = 128 << 20;
 /// About 70 full blocks, whose ids take 70 MB until the WAL is read.
 const MAX_DECIDED_BODY_COUNT: usize = 3_000_000;
 
@@ -17,6 +18,7 @@ const MAX_DECIDED_BODY_COUNT: usize = 3_000_000;
 pub(crate) struct UndecidedFilter {
     reader: LedgerReader,
     unchecked: Vec<Run>,
+    unchecked_bytes: usize,
     /// The keys of their transfers.
     keys: Vec<TransferKey>,
     /// The last slot that was finalized when the oldest of the added transfers was logged.
@@ -31,6 +33,7 @@ impl UndecidedFilter {
             logged_slot: reader.get_last_slot(),
             reader,
             unchecked: Vec::new(),
+            unchecked_bytes: 0,
             keys: Vec::new(),
             decided_bodies: None,
         }
@@ -40,17 +43,19 @@ impl UndecidedFilter {
     pub fn add_runs(&mut self, runs: Vec<Run>, retain_through: Slot) {
         self.logged_slot = (self.logged_slot).min(retain_through.saturating_sub(RETENTION_SLOTS));
         (self.keys).extend(runs.iter().flat_map(Run::iter).map(TransferRef::get_key));
+        self.unchecked_bytes += runs.iter().map(Run::get_pending_size).sum::<usize>();
         self.unchecked.extend(runs);
     }
 
     pub fn is_group_full(&self) -> bool {
-        self.keys.len() >= LOOKUP_GROUP_KEY_COUNT
+        self.unchecked_bytes >= LOOKUP_GROUP_BYTES
     }
 
     /// Passes each added run to `restore`, with its transfers that still need a block. A body that outlives
     /// its key's entry does, since a block extends or replaces the entry.
     pub fn flush_runs(&mut self, mut restore: impl FnMut(&Run, Selection)) {
         let state = self.reader.get_state();
+        self.unchecked_bytes = 0;
         let mut entries =
             (self.reader.look_up_transfers(&mem::take(&mut self.keys))).map(Vec::into_iter);
         for run in mem::take(&mut self.unchecked) {

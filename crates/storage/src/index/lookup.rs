@@ -17,6 +17,8 @@ const PREFETCH_GROUP_KEY_COUNT: usize = 1024;
 const SEARCH_GROUP_KEY_COUNT: usize = 2048;
 /// The filter blocks of this many keys are loaded together.
 const FILTER_GROUP_KEY_COUNT: usize = 32;
+/// From this many probes on, enough of them meet one page that sorting them saves reads.
+const MIN_SORTED_PROBE_COUNT: usize = 16_384;
 
 /// A lookup after the search of the memtables and the cache.
 struct PartialLookup {
@@ -175,7 +177,10 @@ impl DiskIndex {
             manifest,
             last_slot,
         } = self.search_memory(keys)?;
-        let probes = manifest.plan_reads(keys, &mut unresolved, &mut entries);
+        let mut probes = manifest.plan_reads(keys, &mut unresolved, &mut entries);
+        if probes.len() >= MIN_SORTED_PROBE_COUNT {
+            probes.sort_unstable_by_key(Probe::get_page);
+        }
         let read_count = run_probes(&probes, &mut |index, entry| {
             entry.update_latest(&mut entries[index])
         })?;

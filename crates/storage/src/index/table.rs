@@ -189,6 +189,11 @@ pub(super) fn run_probes(
 }
 
 impl Probe<'_> {
+    /// Returns the id of its table's file, and the number of its page.
+    pub fn get_page(&self) -> (u64, u64) {
+        (self.table.descriptor.layout.id, self.page_number)
+    }
+
     /// Returns the probe of the next page, if the key's entries can have overflowed into it.
     fn search_page(
         &self,

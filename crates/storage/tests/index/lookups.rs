@@ -110,6 +110,16 @@ fn consecutive_ids_cost_about_one_read_and_spare_memory_removes_it() {
 }
 
 #[test]
+fn a_large_lookup_reads_each_page_once() {
+    let chain = build_large_chain(12, |_, number| build_key(0, number, None));
+    let index = build_medium_index(1, &chain, 1 << 20);
+    let keys = (2_500..30_000).map(|number| build_key(0, number, None));
+    let read_count = count_reads(&index, keys);
+    assert!((200..1_000).contains(&read_count), "{read_count} reads");
+    chain.check_entries(&index).unwrap();
+}
+
+#[test]
 fn time_ordered_ids_need_no_read_even_if_another_member_sends_future_ids() {
     let chain = build_large_chain(20, |slot, number| match number % 100 {
         0 => build_key(1, number, Some(get_time_ms(slot) + WINDOW_MS)),
