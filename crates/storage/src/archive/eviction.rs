@@ -1,8 +1,9 @@
 //! Moves segments beyond the local budget to the cold store, and rewrites repaired objects (R8).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Parameters, Slot};
 
 use super::layout::Version;
 use super::segment::Segment;
@@ -10,7 +11,7 @@ use super::table::{SlotTable, StoredTable, get_table_bytes};
 use super::upload_check::UploadCheck;
 use super::{Archive, Source, Tier};
 use crate::cold_store::ObjectConflict;
-use crate::{ColdStore, OpenMode, Result, StorageError};
+use crate::{ColdStore, IoPriority, OpenMode, Result, StorageError};
 
 /// The WAL can refer to batches that are staged in these newest segments.
 const PINNED_SEGMENT_COUNT: u64 = 2;
@@ -25,7 +26,7 @@ impl Archive {
     pub fn evict_segments(
         &self,
         first_required_slot: Slot,
-        max_block_bytes: usize,
+        parameters: &Parameters,
     ) -> Result<Option<StorageError>> {
         let Some(store) = &self.reader.cold_store else {
             return Ok(None);
@@ -52,13 +53,14 @@ impl Archive {
                     (*remaining_bytes > store.get_local_budget_bytes())
                         .then(|| *remaining_bytes -= byte_count)
                 });
-        let store = &store.scale_to_backlog(waiting.count(), max_block_bytes);
+        let store = &store.scale_to_backlog(waiting.count(), parameters.max_block_bytes);
         let (mut blocked_bytes, mut conflict) = (0, None);
         for (&number, segment_bytes) in sizes.range(..end_number) {
             let is_cold = self.get_tier(layout.get_first_slot(number)) == Tier::Cold;
             if !is_cold && local_bytes <= store.get_local_budget_bytes() {
                 continue;
             }
+            let _limit = IoPriority::limit_yielding(self.get_eviction_yield_timeout(parameters));
             // This fails on a full disk, which only an eviction can free.
             let binding_result = self.bind_stored_segment(number);
             if self.has_gap_in_segment(number) {
@@ -85,6 +87,13 @@ impl Archive {
         limit_restored_bytes(blocked_bytes);
         store.report_conflict(conflict.clone());
         Ok(conflict.as_ref().map(ObjectConflict::to_error))
+    }
+
+    /// Returns how long the eviction of a segment yields the disk: a third of the time in which the next
+    /// one fills. The background's share of a busy disk can be less than the chain's growth.
+    pub fn get_eviction_yield_timeout(&self, parameters: &Parameters) -> Duration {
+        let slot_count = self.reader.layout.slots_per_segment;
+        Duration::from_millis(slot_count * parameters.slot_interval_ms / 3)
     }
 
     fn has_gap_in_segment(&self, number: u64) -> bool {

@@ -37,6 +37,7 @@ pub enum IoPriority {
 
 thread_local! {
     static PRIORITY: Cell<IoPriority> = const { Cell::new(IoPriority::Foreground) };
+    static YIELD_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 impl IoPriority {
@@ -48,8 +49,23 @@ impl IoPriority {
         result
     }
 
+    /// After `timeout`, and until the result is dropped, this thread's I/O is in the foreground.
+    #[must_use]
+    pub(crate) fn limit_yielding(timeout: Duration) -> impl Drop {
+        struct PreviousDeadline(Option<Instant>);
+        impl Drop for PreviousDeadline {
+            fn drop(&mut self) {
+                YIELD_DEADLINE.set(self.0);
+            }
+        }
+        PreviousDeadline(YIELD_DEADLINE.replace(Instant::now().checked_add(timeout)))
+    }
+
     pub(super) fn get_current() -> Self {
-        PRIORITY.get()
+        match YIELD_DEADLINE.get() {
+            Some(deadline) if deadline <= Instant::now() => Self::Foreground,
+            _ => PRIORITY.get(),
+        }
     }
 }
 
@@ -173,6 +189,20 @@ mod tests {
         let started_at = Instant::now();
         budget.run_write(|| IoPriority::Background.run_task(|| budget.run_read(|| ())));
         assert!(started_at.elapsed() >= MAX_YIELD_FACTOR * Duration::from_millis(1));
+    }
+
+    #[test]
+    fn a_task_stops_yielding_at_its_timeout_and_the_next_one_yields_again() {
+        let budget = IoBudget::default();
+        let takes_turn = || budget.run_read(|| budget.turn.is_locked());
+        let results = IoPriority::Background.run_task(|| {
+            let limited = [Duration::from_secs(3_600), Duration::ZERO].map(|timeout| {
+                let _limit = IoPriority::limit_yielding(timeout);
+                takes_turn()
+            });
+            (limited, takes_turn())
+        });
+        assert_eq!(results, ([true, false], true));
     }
 
     #[test]

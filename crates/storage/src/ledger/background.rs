@@ -117,11 +117,16 @@ impl Shared {
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {
                 let state = self.get_state();
-                let max_block_bytes = state.get_configuration().get_parameters().max_block_bytes;
-                let conflict =
-                    archive.evict_segments(self.index.get_flushed_slot(), max_block_bytes)?;
+                let parameters = state.get_configuration().get_parameters();
+                let conflict = archive.evict_segments(self.index.get_flushed_slot(), parameters)?;
+                let _limit =
+                    IoPriority::limit_yielding(archive.get_eviction_yield_timeout(parameters));
                 self.statements.evict_files()?;
-                conflict.map_or(Ok(()), Err)?
+                conflict.map_or(Ok(()), Err)?;
+                // A further segment can have become due during this step.
+                let [previous, current] = [state, self.get_state()]
+                    .map(|state| (archive.reader.layout).get_segment_number(state.get_link().slot));
+                return Ok(current > previous);
             }
             BackgroundTask::LocalScrub => archive.scrub_tier(Tier::Local, scrub_bytes)?,
             BackgroundTask::ColdScrub => archive.scrub_tier(Tier::Cold, scrub_bytes)?,
