@@ -17,6 +17,8 @@ use crate::violation::require;
 use crate::{Fault, Simulation, Verdict};
 
 const MAX_OVERDUE_POLL_COUNT: u32 = 100;
+/// See [`crate::Scenario::feigns_overloads`].
+const FEIGNED_OVERLOAD_MS: u64 = 1_700;
 
 impl Simulation {
     pub(crate) fn get_running_process(&mut self, node: NodeIndex) -> &mut Process {
@@ -137,7 +139,9 @@ impl Simulation {
             .processor
             .poll_busy_percent(self.queue.now_ms)
         {
-            let input = Input::LoadMeasured(busy_percent);
+            let turn = self.queue.now_ms / FEIGNED_OVERLOAD_MS + node as u64;
+            let is_feigned = self.scenario.feigns_overloads && turn.is_multiple_of(3);
+            let input = Input::LoadMeasured(if is_feigned { 100 } else { busy_percent });
             self.get_running_process(node)
                 .replica
                 .handle_input(now, input);

@@ -150,6 +150,8 @@ pub struct Scenario {
     pub charges_costs: bool,
     /// Multiplies every CPU cost but admission, which would saturate only the largest banks' validators.
     pub cpu_cost_factor: u64,
+    /// A changing third of the validators measure a full load (L8), although no CPU time is charged.
+    pub feigns_overloads: bool,
     /// These validators take three times as long for all work.
     pub slow_validators: ValidatorSet,
     /// The rate of each validator's link in each direction.
@@ -241,6 +243,7 @@ impl Scenario {
             uses_real_storage: true,
             charges_costs: false,
             cpu_cost_factor: 1,
+            feigns_overloads: false,
             slow_validators: ValidatorSet::default(),
             link_mbit_s: 1_000,
             uses_reference_delays: false,
@@ -318,6 +321,7 @@ impl Scenario {
                     .push((validator, Misbehavior::sample_variant(random)));
             }
         }
+        scenario.feigns_overloads = seed % 5 == 2;
         if seed % 4 == 1 {
             scenario.parameters.deduplication_window_ms = Some(20_000);
         }

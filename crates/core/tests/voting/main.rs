@@ -7,6 +7,7 @@ mod every_view;
 mod harness;
 mod ingress;
 mod leader_views;
+mod overload;
 mod peers;
 mod verification;
 mod window;

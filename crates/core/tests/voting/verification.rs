@@ -8,7 +8,7 @@ use crate::harness::Harness;
 use crate::peers::*;
 
 /// Returns an offer of 512 forged transfers.
-fn build_offer(origin: ValidatorIndex, target: Slot, batch_index: u64) -> BatchOffer {
+pub fn build_offer(origin: ValidatorIndex, target: Slot, batch_index: u64) -> BatchOffer {
     let build_transfer = |index: u64| {
         let body = TransferBody {
             amount_minor: 512 * batch_index + index,

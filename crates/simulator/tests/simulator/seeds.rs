@@ -15,12 +15,10 @@ fn random_seeds_hold_every_invariant_and_reach_every_branch() {
     // A reply budget holds 1 MiB, more than these small blocks can use up.
     // L5 needs a rare network, which `regressions.rs` replays.
     // False history needs a Byzantine peer next to a validator with a gap, as in `state_sync.rs`.
-    // Only benchmarks charge CPU time.
     let directed_events = [
         Event::SyncReplyRejected,
         Event::RequestRefused,
         Event::TimedOutByChainQuality,
-        Event::ReportedOverload,
     ];
     for event in Event::iter().filter(|event| !directed_events.contains(event)) {
         assert!(

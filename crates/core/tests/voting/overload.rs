@@ -1,0 +1,78 @@
+//! Validators that are short of CPU time (L8).
+
+use delmora_core::message::{Health, Heartbeat, Liveness};
+use delmora_core::{Event, Input, Message};
+use delmora_types::{Manifest, ValidatorIndex};
+
+use crate::harness::Harness;
+use crate::peers::*;
+use crate::verification::build_offer;
+
+fn deliver_report(voter: &mut Harness, sender: ValidatorIndex, is_overloaded: bool) {
+    let health = Health {
+        is_overloaded,
+        ..Health::default()
+    };
+    voter.deliver_message(sender, Message::Liveness(Liveness::Health(health)));
+}
+
+/// Returns a voter with responsive peers, 500 ms before the slot.
+fn start_early_voter() -> Harness {
+    let mut voter = Harness::start_at(Harness::start_voter().index, START_MS - 3_000, Vec::new());
+    voter.responsive_peers = voter.quorum.0.into();
+    voter.advance_clock(2_500);
+    voter
+}
+
+#[test]
+fn l4_an_overloaded_leader_is_skipped_unless_it_is_the_last_one_left() {
+    let mut voter = start_early_voter();
+    deliver_report(&mut voter, get_leader(0), true);
+    let expected = [sign_timeout(voter.index, SLOT, 0, None)];
+    assert_eq!(voter.take_timeouts(), expected);
+    deliver_report(&mut voter, get_leader(0), false);
+    deliver_report(&mut voter, get_leader(1), true);
+    assert_eq!(voter.take_timeouts(), []);
+}
+
+#[test]
+fn l3_a_view_lasts_longer_if_every_quorum_has_an_overloaded_voter() {
+    for (overloaded_count, timeout_count) in [(1, 1), (2, 0)] {
+        let mut voter = start_early_voter();
+        voter.advance_clock(500);
+        voter.deliver_proposal(0, &build_empty_block(get_leader(0)));
+        voter.advance_clock(300);
+        for peer in &list_validators_except(&[voter.index, get_leader(0)])[..overloaded_count] {
+            deliver_report(&mut voter, *peer, true);
+        }
+        voter.advance_clock(600);
+        assert_eq!(voter.take_timeouts().len(), timeout_count);
+    }
+}
+
+#[test]
+fn r4_an_overloaded_validator_requests_no_batch_while_relays_supply_the_block() {
+    for (busy_percent, defers_requests) in [(50, false), (100, true)] {
+        let (mut voter, leader) = (Harness::start_voter(), get_leader(0));
+        let heartbeat = Liveness::Heartbeat(Heartbeat {
+            interval_ms: 1_000,
+            ..Heartbeat::default()
+        });
+        voter.deliver_message(leader, Message::Liveness(heartbeat));
+        voter.run_replica(Some(Input::LoadMeasured(busy_percent)));
+        voter.stalled_jobs = Some(Vec::new());
+        let offers = Vec::from_iter((0..4).map(|index| build_offer(leader, SLOT, index)));
+        let digests = offers.iter().map(|offer| offer.batch.get_digest());
+        let anchor = NETWORK.genesis.get_network_id();
+        let block = Manifest::new(SLOT, leader, START_MS, anchor, digests.collect()).unwrap();
+        voter.deliver_proposal(0, &block);
+        for offer in offers.into_iter().take(3) {
+            voter.deliver_message(leader, Message::BatchOffer(offer));
+            voter.advance_clock(50);
+        }
+        let count_requests = |voter: &Harness| voter.replica.get_event_count(Event::BatchRequested);
+        assert_eq!(count_requests(&voter) == 0, defers_requests);
+        voter.advance_clock(50);
+        assert!(count_requests(&voter) > 0);
+    }
+}
