@@ -145,6 +145,20 @@ fn a_slow_validator_that_keeps_its_window_closed_is_left() {
     assert_ne!(network.failover.get_active_endpoint(), HOME);
 }
 
+/// KB450. The validator's latency grows, and it shows progress in every slot.
+#[test]
+fn a_slow_validator_does_not_choose_how_long_it_keeps_transfers() {
+    let mut network = Network::start("aab", 10);
+    network.is_halted = true;
+    network.run_for(2000);
+    network.is_halted = false;
+    network.behaviors[HOME] = Behavior::LimitingRate(4_000_000, 13);
+    network.run_for(15_000);
+    network.drain_transfers();
+    let max_ms = network.get_max_latency_ms();
+    assert!(max_ms <= 5500, "{max_ms}");
+}
+
 #[test]
 fn a_bank_leaves_an_isolated_region_as_soon_as_it_is_told() {
     for interval_ms in INTERVALS_MS {

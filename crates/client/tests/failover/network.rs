@@ -186,6 +186,14 @@ impl Network {
         id
     }
 
+    /// Has the last slot apply every open transfer, as if another client of the bank had submitted them.
+    pub fn apply_open_transfers(&mut self) {
+        let slot = self.get_finalized_slot();
+        for id in self.submission_times_ms.keys() {
+            self.applied_slots.entry(*id).or_insert(slot);
+        }
+    }
+
     /// Loses the open submit requests, as a broken connection does: no validator gets or answers them.
     pub fn drop_open_submissions(&mut self) {
         self.unsealed.fill(BTreeSet::new());

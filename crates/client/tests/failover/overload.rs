@@ -58,6 +58,24 @@ fn failovers_between_saturated_validators_of_release_0_4_resubmit_a_bounded_shar
     assert_resubmissions_are_bounded(false);
 }
 
+/// KB413. The bank's own resends have paid the client's backlog, whose receipts now use up the window.
+#[test]
+#[should_panic = "a new transfer took"]
+fn a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid() {
+    let mut network = Network::start("a", 0);
+    network.behaviors[HOME] = Behavior::StatingWindow(40_000);
+    network.one_way_ms[HOME] = 25;
+    network.submit_transfer();
+    network.drain_transfers();
+    (0..20_000).for_each(|_| _ = network.submit_transfer());
+    network.apply_open_transfers();
+    network.run_for(1000);
+    let id = network.submit_transfer();
+    network.drain_transfers();
+    let latency_ms = network.latencies_ms[&id];
+    assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
+}
+
 #[test]
 fn the_backlog_of_a_halt_leaves_a_frozen_validator() {
     let mut network = Network::start("aab", 10);
