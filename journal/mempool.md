@@ -151,3 +151,27 @@ A flooder can evade it by relaying over a quarter of its bytes, which was not me
 
 The `repeat-flooder` attack above then has 1,303 and 1,287 ms for seeds 1 and 5. `saturation` ends at 3.0 s for small banks, and `fallback-storm` at 4.4 s.
 The earlier comparisons of attacks with release 0.4.0 used its one order of leaders for all seeds.
+
+## A halt at the peak
+
+A halt of 20 s at 100,000 transfers of 400 bytes a second cleared in 42 s, where full blocks need 9. Four validators with three cores each and the generator on four, beside other work; one run each:
+
+| Banks | Cleared, s | What the origins' trace shows |
+|---|---|---|
+| Resend through three more clients, and poll | 38.6; not within 27 | Their queues are empty after 6 s. The generator uses all of its cores and 12 GB for 9 to 11 million resends, and the validators serve [old receipts](bugs/kb413-collapse-beyond-the-ceiling.md#a-queue-of-paid-transfers) |
+| Use one client | 19.4 | Up to 220 MB wait at each of two origins, while blocks have 5 MB and the whole credit is at its floor of 32 MB |
+
+**The second row is spare room while a backlog waits.** Overdue slots run eight at a time, so a batch is in flight for eight blocks or more. A credit of three blocks' throughput then always falls to its floor.
+
+The simulator separates that from the machine: `bench halt --outage-s 20 --duration-s 42 --validators 4 --rate 7500 --max-block-bytes 12000000 --link-mbit-s 940 --bundles --cpu-cost-factor 3`, changed to transfers of 2,000 bytes. The target is 11.4 s.
+
+| Variant | Cleared, s | Goodput, % of the capacity |
+|---|---|---|
+| A floor of one block | 11.9 | 81 |
+| Of two, which KB441 needed too (chosen) | 10.9 | 88 |
+| Also the throughput measured by time instead of by block, for three or about five slots | 10.9 | 88 |
+
+Single blocks of a catch-up still have spare room, but they come up to three times as fast.
+
+**Processes did not gain:** with that floor the second row took 19.9 s (one run). The four validators wrote 600 MB a second to one disk, with fsyncs of up to 400 ms, and backups or coin views decided 57% of the slots.
+So the limit on processes is not isolated, and the halt was not run on separate machines.

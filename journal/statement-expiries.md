@@ -58,3 +58,19 @@ The first version took 2,756 to 6,428 ms. Each check read 64 summaries from disk
 ## Tests
 
 `no_false_claim_is_attested_and_many_true_ones_are` compares random claims with a list of all uses, on chains with early payments, cancellations, unordered timestamps and a switch. It fails without any one of the rules for markers, imports, the 2 s, the switch, the migration and the reading back. `expiries.rs` runs the client against mock validators that accept no submission.
+
+## At the peak
+
+`peak-deadlines` proved its last outcome 5.4 s after the deadline, against a target of 2 s. These runs have four validators with two cores each, 200 banks, 50,000 transfers a second and ten times that for 4 s, without the freeze or an audit.
+
+**The cause** is the statement's rate. The prover starts 3 s into a backlog and 6 s back in the chain. The saturated origin serves it those slots from disk at little more than the rate at which the largest bank's statement grows.
+In one trace it was 3.9 s behind at its first part and 2.7 s at its first coverage. Once at the tip, a coverage came 90 to 230 ms after its slot. Each of the bank's four clients runs a prover of its own.
+
+| Variant | The last outcome after its deadline, ms | Expired, thousands |
+|---|---|---|
+| Unchanged | 2,261, 2,327, 2,298, 3,803 | 51, 47, 10, 146 |
+| The prover starts after 1 s of waiting | 4,130, 4,831 | 277, 214 |
+| An expired transfer goes to a validator at once, beside the prover | 2,336, 4,159 | 201, 210 |
+
+Neither is kept. The earlier start ran eight provers instead of five, and none caught up sooner. The figure follows the number that expire, which follows the machine's other load, so the rows compare poorly.
+**The target is missed.** A proof reads 400 bytes for each paid transfer to learn 16. A statement of ids alone would cut that, but needs another commitment.

@@ -16,7 +16,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB440](../observers.md) | An observer may not catch up at 300,000 transfers a second | Open | None recorded | The last change was not measured |
 | [KB441](../time-breakdown.md#the-third-run) | Goodput falls while a third of the validators are slow | Open | None recorded | Each link of the second run's loop has a remedy, which suffices for a few slow machines |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
-| [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats keeps a bank waiting over 10 s | Open | | Another seal margin, and even leaders |
+| [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats keeps a bank waiting over 10 s | Partly fixed | A penalized origin has less credit | Two causes in the client and two in the core. A chain that has fallen behind still catches up slowly, also with standbys |
 | [KB451](kb451-change-of-400-validators.md) | 400 validators become slow under faults in a change of the set | Open | | Nothing yet |
 
 ## Closed

@@ -57,10 +57,29 @@ Other work on the machine differed between the runs, and was not recorded.
 
 In the first row the generator took 8.8 us a transfer, and was the limit. In the second, a validator took 3.1 us a transfer and at most two cores, and the origin 0.9 us more; with all fixes, 2.9 and 2.2 us.
 
+## A queue of paid transfers
+
+On 100 machines the backlog took 24.5 s, although its bytes were in blocks after 13 s. For the last 10 s the p50 was normal and the p99 stayed at 2.6 s: the resend interval and one ordinary latency.
+
+Four validators with two cores each reproduce it, at 160,000 transfers a second and 800,000 for 4 s: 27.4 s, and other banks' p99 913 ms (one run, without an audit). With 100,000 and 500,000 it took 3.5 s.
+The scenario's bank has four clients, and gives each every late transfer. A trace of the largest bank's requests, in thousands of transfers a second:
+
+| Seconds of the trace | Validator 0: new; already paid | Validator 1 | Validator 2 |
+|---|---|---|---|
+| 12 to 15 | 56; 3 | 11; 23 | 42; 55 |
+| 18 to 21 | 0; 83 | 0; 111 | 124; 0 |
+| 24 to 27 | 0; 174 | 0; 61 | 49; 11 |
+| 30 to 33 | 0; 128 | 0; 128 | 49; 0 |
+
+**The cause.** A client sends in order, and cannot know that another has had its queue paid. It fetches those receipts at 120,000 to 170,000 a second, and its new transfers wait behind them, so a resend pays them first. That lasts until it has caught up.
+`a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid` shows it on the virtual clock.
+
+A lane for new transfers while the oldest prove to be paid was designed and not built. It would reorder a file that is run again, and must alternate with the old lane, or a streamed file would starve its earlier rows.
+The table of causes has the remedies that made old receipts cheaper.
+
 ## What remains
 
-- In the slow runs the largest bank's latency stayed above its resend interval of 2 s, and banks resent 7 million transfers, against 1.4 to 2.4 million in the others.
-  One task serves that bank's connection on each side, which is probably the limit. Those threads also waited for a core two to four times as long as they ran, so it is not isolated.
+- Other banks' p99 of 1,204 ms on 100 machines. In the surge blocks took 290 to 570 ms instead of 190, and the slowest machines, which lost two or three cores to steal, executed a block 0.5 to 1.6 s after its certificate at the 90th percentile. No remedy was tried for that.
 - The scenario's own surge of 10 s was not run on one machine, for lack of disk space.
 - Sealing still runs on the consensus thread.
 - A leader that omits a repetitive batch for three blocks can cause a report of omission, which suspends the ranking of leaders. The two runs whose events were checked had none.
