@@ -1,7 +1,9 @@
 //! The choice between JSON and binary bodies.
 
-use axum::http::{HeaderMap, HeaderName, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use delmora_types::api::{BINARY_CONTENT_TYPE, RESULTS_CONTENT_TYPE, SLOT_PROOFS_ONCE_HEADER};
+
+use crate::error::ApiError;
 
 fn has_media_type(headers: &HeaderMap, name: HeaderName, media_type: &str) -> bool {
     (headers.get_all(name).iter())
@@ -41,13 +43,21 @@ pub(crate) enum ResultFormat {
 }
 
 impl ResultFormat {
-    pub fn from_headers(headers: &HeaderMap) -> Self {
-        if !has_media_type(headers, header::ACCEPT, RESULTS_CONTENT_TYPE) {
-            return Self::Json;
+    /// Refuses a client that accepts only [`BINARY_CONTENT_TYPE`]: it could not read that it has paid.
+    pub fn from_headers(headers: &HeaderMap) -> Result<Self, ApiError> {
+        if has_media_type(headers, header::ACCEPT, RESULTS_CONTENT_TYPE) {
+            let (name, once) = SLOT_PROOFS_ONCE_HEADER;
+            return Ok(Self::Binary {
+                has_each_proof_once: headers.get(name).is_some_and(|value| value == once),
+            });
         }
-        let (name, once) = SLOT_PROOFS_ONCE_HEADER;
-        Self::Binary {
-            has_each_proof_once: headers.get(name).is_some_and(|value| value == once),
+        if Format::from_header(headers, header::ACCEPT) == Format::Json {
+            return Ok(Self::Json);
         }
+        let detail = format!(
+            "binary results have the media type {RESULTS_CONTENT_TYPE}, not {BINARY_CONTENT_TYPE}; \
+             upgrade the client. This request has submitted nothing"
+        );
+        Err(ApiError::new(StatusCode::NOT_ACCEPTABLE, detail).with_field("Accept"))
     }
 }

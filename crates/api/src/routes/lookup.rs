@@ -52,7 +52,7 @@ pub(super) async fn get_transfer(
     Query(parameters): Query<ExpiryParameters>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let format = ResultFormat::from_headers(&headers);
+    let format = ResultFormat::from_headers(&headers)?;
     let key = TransferKey {
         debtor_member: MemberId(parse_field("member", &member)?),
         id: parse_field::<Uuid>("id", &id)?.into_bytes(),
@@ -87,7 +87,7 @@ pub(super) async fn look_up_transfers(
     let has_deadlines = parameters.deadlines.unwrap_or(false);
     let max_bytes = MAX_KEYS_PER_LOOKUP * LookupRequest::get_element_bytes(has_deadlines);
     let body = read_body(&context, body, max_bytes).await?;
-    let format = ResultFormat::from_headers(&headers);
+    let format = ResultFormat::from_headers(&headers)?;
     let claims = LookupRequest::decode_claims(&body, has_deadlines).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("keys")
     })?;

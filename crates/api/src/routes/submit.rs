@@ -74,7 +74,7 @@ async fn handle_submission(
     let arrival = Instant::now();
     let wait_timeout = context.parse_timeout(parameters.timeout_ms, DEFAULT_TIMEOUT_MS)?;
     let format = Format::from_header(request.headers(), header::CONTENT_TYPE);
-    let result_format = ResultFormat::from_headers(request.headers());
+    let result_format = ResultFormat::from_headers(request.headers())?;
     let max_bytes = state.limits.max_request_bytes;
     let body = read_body(context, request.into_body(), max_bytes).await?;
     // An HTTP/1.1 client that is still sending would not see the refusal.

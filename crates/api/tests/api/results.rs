@@ -7,8 +7,8 @@ use delmora_types::api::TransferStatus::{
     Conflict, Expired, Finalized, Overloaded, Pending, Unknown,
 };
 use delmora_types::api::{
-    LookupRequest, PartialResponse, PeerStatus, RESULTS_CONTENT_TYPE, SLOT_PROOFS_ONCE_HEADER,
-    SealSchedule, Status, SubmitRequest, SubmitResponse,
+    BINARY_CONTENT_TYPE, LookupRequest, PartialResponse, PeerStatus, RESULTS_CONTENT_TYPE,
+    SLOT_PROOFS_ONCE_HEADER, SealSchedule, Status, SubmitRequest, SubmitResponse,
 };
 use delmora_types::{Outcome, Slot, SlotProof, Transfer, TransferBody, ValidatorIndex};
 
@@ -257,6 +257,26 @@ async fn finality_is_measured_from_the_first_admission() {
         (400..60_000).contains(&summary.finality_ms.unwrap()),
         "{summary:?}"
     );
+}
+
+#[tokio::test]
+async fn a_request_that_accepts_no_results_is_refused_before_admission() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..3);
+    let keys = vec![transfers[0].as_ref().get_key()];
+    for (path, body) in [
+        ("/v1/transfers?timeout_ms=0", encode_submission(&transfers)),
+        ("/v1/lookups", LookupRequest { keys }.encode()),
+    ] {
+        let request = (fixture.build_post(path).body(body))
+            .header("content-type", BINARY_CONTENT_TYPE)
+            .header("accept", BINARY_CONTENT_TYPE);
+        let problem = expect_problem(request.send().await.unwrap(), 406, Some("Accept")).await;
+        assert!(problem.detail.contains(RESULTS_CONTENT_TYPE));
+    }
+    let response = fixture.get_binary(&build_lookup_path(&transfers[0])).await;
+    expect_problem(response, 406, Some("Accept")).await;
+    assert_eq!(fixture.get_submitted(), []);
 }
 
 #[tokio::test]
