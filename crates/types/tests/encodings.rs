@@ -239,3 +239,20 @@ fn signature_bitmap_has_one_encoding() {
     );
     assert_error_contains(borsh::from_slice::<SignatureSet>(&[0xff; 5]), "found 1");
 }
+
+#[test]
+fn a_report_of_post_dated_times_has_one_encoding() {
+    let decode_report = |members: [u32; 2]| {
+        let entries = Vec::from(members.map(|member| (MemberId(member), 1u64)));
+        let record = (
+            5u8,
+            ValidatorIndex(0),
+            entries,
+            None::<u64>,
+            Signature([0; 64]),
+        );
+        governance::GovernanceRecord::decode(&borsh::to_vec(&record).unwrap())
+    };
+    decode_report([1, 2]).unwrap();
+    assert!(decode_report([2, 1]).is_err() && decode_report([1, 1]).is_err());
+}
