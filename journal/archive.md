@@ -56,3 +56,14 @@ of the segment's last commit, asked only afterwards whether the segment was comp
 No data was at risk, and the next eviction step removes such a file, but at the peak the needless repair reads 2.5 GB.
 
 With a trace, exactly the 3 failing runs of 480 began that repair, each for a segment that was incomplete before the read. The scrub now asks before it reads, and 480 of 480 runs pass. No test forces this interleaving.
+
+## Measurements
+
+`cargo bench -p delmora-storage --bench storage --profile simulation -- ledger ARGUMENTS`, one run each on ext4, on a busy 32-core AMD EPYC virtual machine:
+
+| Arguments | Block | Opening, median | Read a summary | Read a block | Restore it |
+|---|---|---|---|---|---|
+| `--slots 600 --restarts 5` | 750 kB | 88 ms | 0.5 ms | 2.3 ms | 6.5 ms |
+| `--slots 345600 --transfers-per-slot 10 --restarts 11` | 2 kB | 42 ms | 0.3 ms | 0.4 ms | 1.1 ms |
+
+With `slow-disk --megabytes-per-second 12`, a slot's three fsyncs under the reference load take 82 ms at p50 and 127 ms at p99. With 7.5 they take 144 and 179 ms, and merges fall behind.

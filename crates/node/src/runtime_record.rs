@@ -180,6 +180,26 @@ mod tests {
         assert_eq!(files.read_record(DATA_DIRECTORY), None);
     }
 
+    /// The next release reads it after an upgrade without a reboot.
+    #[test]
+    fn a_record_of_release_0_5_0_is_read() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = root.path().join("unit/record");
+        let files = RuntimeRecordFiles::open(vec![path.clone()]);
+        let fields: [&[u8]; 8] = [
+            &[1],
+            &files.boot_id_hash.0,
+            &DATA_DIRECTORY.0,
+            &0u64.to_be_bytes(),
+            &5u64.to_le_bytes(),
+            &2u32.to_le_bytes(),
+            &[1],
+            &3i64.to_le_bytes(),
+        ];
+        fs::write(path, fields.concat()).unwrap();
+        assert_eq!(files.read_record(DATA_DIRECTORY), Some(build_record(5)));
+    }
+
     #[test]
     fn a_directory_must_be_private_and_on_a_tmpfs() {
         let root = tempfile::tempdir_in("/dev/shm").unwrap();

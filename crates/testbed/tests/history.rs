@@ -680,12 +680,15 @@ fn a_sample_of_format_version_4_yields_its_surge_and_expired_bytes() {
 }
 
 #[test]
-fn a_sample_of_format_version_5_yields_its_report() {
-    let path = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/samples/version-5.records"
-    );
-    let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
-    assert_eq!((report.violations, report.load.offered_transfers), (0, 371));
-    assert_eq!(report.load.latency_p99_ms.round(), 515.0);
+fn samples_of_format_versions_5_and_6_yield_their_reports() {
+    for (version, offered_transfers, latency_p99_ms) in [(5, 371, 515.0), (6, 422, 486.0)] {
+        let directory = env!("CARGO_MANIFEST_DIR");
+        let path = format!("{directory}/tests/samples/version-{version}.records");
+        let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+        assert_eq!(
+            (report.violations, report.load.offered_transfers),
+            (0, offered_transfers)
+        );
+        assert_eq!(report.load.latency_p99_ms.round(), latency_p99_ms);
+    }
 }

@@ -50,6 +50,10 @@ impl CheckpointFile {
             let name = format!("{}.checkpoint", Hash::compute(&[key.as_bytes()]));
             state_directory.join("reconcile").join(name)
         });
+        Self::from_path(path)
+    }
+
+    pub fn from_path(path: Option<PathBuf>) -> Self {
         Self {
             path,
             saved_at: Instant::now(),

@@ -195,3 +195,27 @@ pub fn reconcile_source(
             .map(|archive| archive.last_slot),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Another layout needs another `FORMAT_DOMAIN`, or an upgrade could resume with misread totals.
+    #[test]
+    fn a_checkpoint_of_release_0_5_0_is_read() {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/samples/reconcile-v1.checkpoint"
+        );
+        let file = CheckpointFile::from_path(Some(path.into()));
+        let (progress, cursor) = file.load_progress::<Cursor>().unwrap();
+        let totals = progress.positions.describe_gross_totals().concat();
+        assert!(
+            totals.contains("EUR 23742794492753759.03 in 334257 transfers"),
+            "{totals}"
+        );
+        assert_eq!(progress.coverage.applied_count, 334_557);
+        assert_eq!(cursor.position.slot, Slot(809));
+        assert_eq!(cursor.configuration_proofs.len(), 1);
+    }
+}

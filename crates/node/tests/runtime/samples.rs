@@ -71,8 +71,8 @@ async fn version_1_and_2_samples_are_served_read_only() {
 
 /// These samples' pending transfer has a deadline, after which it cannot be finalized.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn version_3_samples_start() {
-    for name in ["network-v3", "network-v3-release-0.4.0"] {
+async fn version_3_and_4_samples_start() {
+    for name in ["network-v3", "network-v3-release-0.4.0", "network-v4"] {
         let mut cluster = load_sample(name);
         start_sample(&mut cluster).await;
         let slot = cluster.fetch_status(0).await.finalized_slot;
