@@ -5,9 +5,12 @@ use std::path::Path;
 use borsh::BorshSerialize;
 use delmora_fuzz::cluster::{Cluster, Step};
 use delmora_fuzz::fixtures::*;
+use delmora_fuzz::{PAYMENTS_SAMPLE, SAVED_FILE_NAMES, extract_sample, records};
 use delmora_types::api::*;
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord, Operation};
+use delmora_types::settlement::{AgentAction, CapSetting, CycleSchedule};
 use delmora_types::*;
-use serde_json::json;
+use serde_json::{Value, json};
 
 fn write_seed(target: &str, bytes: &[u8]) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -135,7 +138,95 @@ fn write_version_4_seeds() {
     write_binary_seed(0, block);
 }
 
+fn write_record_seeds() {
+    use records::Step::{Agent, Change, Pay, Wait};
+    let cap = CapSetting {
+        member: None,
+        currency: "EUR".parse().unwrap(),
+        cap_minor: 100,
+    };
+    let operations: Vec<Operation> = serde_json::from_value(json!([
+        {"type": "set_cap_enforcement", "is_enforced": true},
+        {"type": "set_id_limits", "id": 1, "quota": 8},
+        {"type": "set_leader_regions", "regions": ["us-east"]},
+        {"type": "add_member", "id": 7, "public_key": SecretKey::from_seed([8; 32]).get_public_key()},
+        {"type": "set_directory_entry", "id": 0, "encryption_key": "09".repeat(32), "agent_ids": ["BANKZZ00XXX"]},
+    ]))
+    .unwrap();
+    let schedule = Some(CycleSchedule {
+        interval_ms: 60_000,
+        offset_ms: 0,
+    });
+    let steps = [
+        Agent(AgentAction::SetCaps { caps: vec![cap] }),
+        Change(operations),
+        Pay(vec![(1, true, 60, *b"EUR"), (2, true, 60, *b"EUR")]),
+        Agent(AgentAction::CloseCycle { cycle: 1 }),
+        Pay(vec![(3, false, 150, *b"EUR"), (1, true, 1, *b"USD")]),
+        Agent(AgentAction::Settle { cycle: 1 }),
+        Change(vec![Operation::SetCycleSchedule { schedule }]),
+        Wait(66),
+    ];
+    let (mut chain, mut input) = (records::Chain::with_agent(), Vec::new());
+    for step in steps {
+        step.serialize(&mut input).unwrap();
+        write_seed("records", &input);
+        chain.run_step(step);
+        write_binary_seed(8, chain.ledger.state.to_snapshot());
+    }
+    let state = &chain.ledger.state;
+    assert_eq!(state.get_governance().get_change_count(), 3);
+    assert_eq!(state.get_settlement().unwrap().get_record_count(), 3);
+}
+
+/// Writes `value` and its parts, in each form that a target reads.
+fn write_json_seeds(value: &Value) {
+    fn convert_value<T: serde::de::DeserializeOwned + BorshSerialize>(selector: u8, value: &Value) {
+        T::deserialize(value)
+            .into_iter()
+            .for_each(|value| write_binary_seed(selector, value));
+    }
+    if let Ok(block) = serde_json::from_value::<FinalizedBlock>(value.clone()) {
+        let records = block
+            .block
+            .get_batches()
+            .iter()
+            .filter_map(Batch::get_record);
+        records.for_each(|bytes| write_binary_seed(9, GovernanceRecord::decode(bytes).unwrap()));
+        if block.block.get_batches().is_empty() {
+            return;
+        }
+    }
+    convert_value::<StatementFrame>(10, value);
+    convert_value::<SlotProof>(11, value);
+    convert_value::<ConfigurationProof>(12, value);
+    if let Some(fields) = value.as_object() {
+        write_seed("json", value.to_string().as_bytes());
+        fields.values().for_each(write_json_seeds);
+    }
+    value
+        .as_array()
+        .into_iter()
+        .flatten()
+        .for_each(write_json_seeds);
+}
+
+fn write_sample_seeds() {
+    let directory = extract_sample(PAYMENTS_SAMPLE);
+    for name in SAVED_FILE_NAMES.into_iter().chain(["change-2.json"]) {
+        let text = std::fs::read_to_string(directory.path().join(name)).unwrap();
+        // The first lines of an export are too many to mutate.
+        let lines = Vec::from_iter(text.split_inclusive('\n'));
+        let first_index = lines.len().saturating_sub(24);
+        write_seed("saved_files", lines[first_index..].concat().as_bytes());
+        let values = serde_json::Deserializer::from_str(&text).into_iter();
+        values.for_each(|value| write_json_seeds(&value.unwrap()));
+    }
+}
+
 fn main() {
+    write_record_seeds();
+    write_sample_seeds();
     write_version_4_seeds();
     let (block, transfer) = (build_example_block(), sign_transfer(2));
     let receipt = build_receipt(&block, 1);
@@ -168,6 +259,9 @@ fn main() {
 
     write_binary_seed(0, &block);
     write_binary_seed(1, &receipt);
+    let receipts = encode_receipts(&[(transfer.clone(), receipt.clone())]).unwrap();
+    write_seed("binary", &[&[13], &receipts[..]].concat());
+    write_seed("binary", b"\x121800000000000,250,-3");
     write_seed("binary", &[&[3], &response.encode()[..]].concat());
     for proof in [&checkpoint, &anchor] {
         write_binary_seed(2, proof);
@@ -192,6 +286,11 @@ fn main() {
         "payments",
         br#"{"creditor_member": 1, "amount_minor": "5", "currency": "JPY", "expires_at_ms": 9}"#,
     );
+    for amount in [r#""amount": "9.90""#, r#""amount_minor": 990"#] {
+        let fields = r#""id": "INV-7", "settlement_date": "2026-01-05", "currency": "EUR", "creditor_agent": "BANKZZ01",
+            "debtor_name": "A", "creditor_name": "B", "debtor_account": "DE89370400440532013000", "creditor_account": "7", "remittance": "C\n""#;
+        write_seed("gateway", format!("{{{amount}, {fields}}}").as_bytes());
+    }
     for xml in [
         include_str!("../../examples/gateway/pacs.008.xml"),
         include_str!("../../crates/iso20022/tests/samples/detailed.pacs.008.xml"),

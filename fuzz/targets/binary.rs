@@ -1,12 +1,13 @@
-//! Binary API responses, peer messages and WAL records. The first byte selects the type.
+//! Binary API responses and headers, peer messages and stored records. The first byte selects the type.
 #![no_main]
 
 use bytes::BytesMut;
 use delmora_core::{Message, Record};
 use delmora_fuzz::decode_canonical;
 use delmora_fuzz::fixtures::{NETWORK, VERIFIER, sign_transfer};
-use delmora_types::api::{BlockStreamItem, SubmitResponse};
-use delmora_types::{ChainProof, ChainState, FinalizedBlock, PermanentRecord, Receipt};
+use delmora_types::api::*;
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
+use delmora_types::*;
 
 fn check_input(input: &[u8]) -> Option<()> {
     let (genesis, verifier) = (&NETWORK.genesis, &*VERIFIER);
@@ -55,6 +56,37 @@ fn check_input(input: &[u8]) -> Option<()> {
             let snapshot = borsh::from_slice(bytes).ok()?;
             let state = ChainState::from_snapshot(genesis, snapshot).ok()?;
             assert!(!state.encode_schedule(state.get_link().slot).is_empty());
+            None
+        }
+        9 => decode_canonical::<GovernanceRecord>(bytes).map(drop),
+        10 => decode_canonical::<StatementFrame>(bytes).map(drop),
+        11 => (decode_canonical::<SlotProof>(bytes)?.verify(genesis, verifier)).ok(),
+        12 => decode_canonical::<ConfigurationProof>(bytes)?
+            .build_configuration(genesis)
+            .ok()
+            .map(drop),
+        13 => {
+            let receipts = decode_receipts(bytes).ok()?;
+            let encoded = encode_receipts(&receipts).ok()?;
+            assert_eq!(decode_receipts(&encoded).unwrap(), receipts);
+            None
+        }
+        14 => ProvedState::decode_body(genesis, bytes).ok().map(drop),
+        15 => decode_canonical::<SlotTrace>(bytes).map(|trace| _ = trace.describe_cause()),
+        16 => decode_canonical::<Assertion>(bytes).map(|assertion| _ = assertion.compute_digest()),
+        17 => {
+            let claims = LookupRequest::decode_claims(bytes, true).ok()?;
+            assert_eq!(LookupRequest::encode_claims(&claims), bytes);
+            None
+        }
+        18 => {
+            let text = str::from_utf8(bytes).ok()?;
+            FlowState::from_headers(|_| Some(text));
+            let schedule: SealSchedule = text.parse().ok()?;
+            assert_eq!(
+                schedule.to_string().parse::<SealSchedule>().unwrap(),
+                schedule
+            );
             None
         }
         _ => None,

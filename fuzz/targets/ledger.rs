@@ -4,18 +4,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use delmora_fuzz::{Patch, apply_patch};
+use delmora_fuzz::{Patch, apply_patch, extract_sample};
 use delmora_storage::{ColdStoreConfig, DataDirectory, Ledger, LedgerOptions};
 use delmora_types::{FinalizedBlock, Genesis, Outcome, Slot};
-
-const SAMPLE_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../crates/storage/tests/samples/ledger-v1.tar.gz"
-);
 
 struct Sample {
     genesis: Genesis,
@@ -25,11 +19,11 @@ struct Sample {
     blocks: Vec<Arc<FinalizedBlock>>,
 }
 
-static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
-    let directory = tempfile::tempdir().unwrap();
-    let mut tar = Command::new("tar");
-    tar.args(["-xzf", SAMPLE_PATH]).current_dir(&directory);
-    assert!(tar.status().unwrap().success());
+static SAMPLES: LazyLock<[Sample; 2]> = LazyLock::new(|| [1, 4].map(load_sample));
+
+fn load_sample(protocol_version: u32) -> Sample {
+    let path = format!("storage/tests/samples/ledger-v{protocol_version}.tar.gz");
+    let directory = extract_sample(&path);
     let genesis = Genesis::load(directory.path().join("genesis.json")).unwrap();
     let mut files = Vec::new();
     let mut paths = Vec::from(["data", "cold store"].map(|name| directory.path().join(name)));
@@ -53,7 +47,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         files,
         blocks,
     }
-});
+}
 
 fn open_ledger(path: &Path, genesis: &Genesis) -> delmora_storage::Result<Ledger> {
     let public_key = &genesis.get_validators()[0].public_key;
@@ -72,8 +66,9 @@ fn open_ledger(path: &Path, genesis: &Genesis) -> delmora_storage::Result<Ledger
     Ledger::open(&directory, genesis, options)
 }
 
-libfuzzer_sys::fuzz_target!(|patches: Vec<Patch>| {
-    let (directory, mut files) = (tempfile::tempdir().unwrap(), SAMPLE.files.clone());
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Patch>)| {
+    let (sample, patches) = (&SAMPLES[usize::from(input.0)], input.1);
+    let (directory, mut files) = (tempfile::tempdir().unwrap(), sample.files.clone());
     patches
         .iter()
         .for_each(|patch| apply_patch(&mut files, patch));
@@ -82,11 +77,11 @@ libfuzzer_sys::fuzz_target!(|patches: Vec<Patch>| {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, content).unwrap();
     }
-    let Ok(ledger) = open_ledger(directory.path(), &SAMPLE.genesis) else {
+    let Ok(ledger) = open_ledger(directory.path(), &sample.genesis) else {
         return assert!(!patches.is_empty());
     };
     let reader = ledger.get_reader();
-    for expected in &SAMPLE.blocks {
+    for expected in &sample.blocks {
         let slot = expected.link.slot;
         match reader.read_block(slot) {
             Ok(block) => assert_eq!(block, *expected),
