@@ -1,18 +1,20 @@
 //! An export, a statement or a proof of positions that is opened once, so that it may be a pipe.
 
 use std::fs::{File, Metadata};
-use std::io::{Cursor, Read, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::carried_proofs::MAX_CARRIED_BYTES;
 use crate::export::EMPTY_EXPORT;
 use crate::output::OutputKind;
 use crate::receipt_file::{LinePosition, iter_lines, iter_located_lines};
-use crate::statement::{EMPTY_STATEMENT, STATEMENT_OUTPUT};
+use crate::statement::EMPTY_STATEMENT;
 use crate::text::strip_byte_order_mark;
 
 /// Exceeds the size of an empty export or statement with any line ending.
@@ -25,7 +27,14 @@ pub const POSITIONS_PROOF_OUTPUT: OutputKind = OutputKind {
     is_evidence: true,
 };
 
-/// What the first bytes of a [`SavedFile`] show.
+/// The fields of a first line that show the file's kind. A JSON tool may have changed their order.
+#[derive(Default, Deserialize)]
+struct KindFields {
+    start: Option<IgnoredAny>,
+    positions_version: Option<IgnoredAny>,
+}
+
+/// What the first line of a [`SavedFile`] show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SavedFileKind {
     /// The export or statement of a range without slots, which proves nothing.
@@ -47,10 +56,15 @@ pub struct SavedFile {
 }
 
 impl SavedFile {
-    /// Opens `path` and reads its first bytes.
+    /// Opens `path` and reads its first line.
     pub fn open(path: &Path) -> Result<Self> {
         let (rest, mut prefix) = (File::open(path)?, Vec::new());
         (&rest).take(PREFIX_BYTES as u64).read_to_end(&mut prefix)?;
+        if !prefix.contains(&b'\n') {
+            let mut reader = BufReader::new((&rest).take(MAX_LINE_BYTES as u64));
+            reader.read_until(b'\n', &mut prefix)?;
+            prefix.extend(reader.buffer());
+        }
         let path = path.to_owned();
         Ok(Self { path, prefix, rest })
     }
@@ -60,11 +74,13 @@ impl SavedFile {
         let prefix = strip_byte_order_mark(&self.prefix);
         let is_content = |line: &str| line.as_bytes().trim_ascii() == prefix.trim_ascii();
         let is_whole = self.prefix.len() < PREFIX_BYTES;
+        let mut values = serde_json::Deserializer::from_slice(prefix).into_iter();
+        let fields: KindFields = values.next().and_then(Result::ok).unwrap_or_default();
         if is_whole && (is_content(EMPTY_EXPORT) || is_content(EMPTY_STATEMENT)) {
             SavedFileKind::Empty
-        } else if prefix.starts_with(STATEMENT_OUTPUT.prefix.as_bytes()) {
+        } else if fields.start.is_some() {
             SavedFileKind::Statement
-        } else if prefix.starts_with(POSITIONS_PROOF_OUTPUT.prefix.as_bytes()) {
+        } else if fields.positions_version.is_some() {
             SavedFileKind::Positions
         } else {
             SavedFileKind::Export
