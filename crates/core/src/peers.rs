@@ -81,7 +81,7 @@ pub(crate) struct Peers {
     resumed_ms: u64,
     /// The validators that report a slow disk.
     slow_disk_count: usize,
-    /// Until this time no leader is skipped for an overload, since most validators have lately reported one.
+    /// See [`Peers::is_overloaded_relay`].
     common_overload_until_ms: u64,
     /// See [`Peers::is_lag_common`].
     common_lag_until_ms: u64,

@@ -26,7 +26,7 @@ impl RelayCandidates {
     ) -> Self {
         let usable = (members.iter().copied()).filter(|member| context.peers.can_forward(*member));
         let (mut overloaded, mut usable): (Vec<_>, Vec<_>) =
-            usable.partition(|member| context.peers.is_overloaded(*member));
+            usable.partition(|member| context.peers.is_overloaded_relay(*member));
         // Nobody gets more than twice its share of the work, which could overload it too.
         overloaded.sort_by_key(|member| context.peers.is_slow_relay(*member));
         usable

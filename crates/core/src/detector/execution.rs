@@ -7,6 +7,11 @@ const CHECK_INTERVAL_MS: u64 = 500;
 /// A lag is reported until this long after the last check that failed.
 const HOLD_MS: u64 = 2_000;
 
+/// Receipts are late once a certified block has been waiting for its execution for this long without a break.
+const MIN_BACKLOG_MS: u64 = 1_000;
+/// Banks are told that until this long after it has ended, so that they do not return between two backlogs.
+const IMPAIRMENT_HOLD_MS: u64 = 5_000;
+
 /// It measures time and not slots, since a stalled chain certifies many slots at once.
 #[derive(Default)]
 pub(super) struct ExecutionMonitor {
@@ -14,6 +19,9 @@ pub(super) struct ExecutionMonitor {
     expected: Slot,
     check_ms: u64,
     lagging_until_ms: u64,
+    /// The last time at which every certified block was executed.
+    current_ms: u64,
+    impaired_until_ms: u64,
 }
 
 impl ExecutionMonitor {
@@ -32,6 +40,21 @@ impl ExecutionMonitor {
             (self.expected, self.check_ms) = (get_certified(), now_ms + CHECK_INTERVAL_MS);
         }
         now_ms < self.lagging_until_ms
+    }
+
+    /// Returns whether banks should use another validator. That starts only if `should_move` holds too.
+    pub fn update_impairment(
+        &mut self,
+        now_ms: u64,
+        is_current: bool,
+        should_move: impl FnOnce() -> bool,
+    ) -> bool {
+        if is_current {
+            self.current_ms = now_ms;
+        } else if self.current_ms + MIN_BACKLOG_MS <= now_ms && should_move() {
+            self.impaired_until_ms = now_ms + IMPAIRMENT_HOLD_MS;
+        }
+        now_ms < self.impaired_until_ms
     }
 }
 

@@ -17,7 +17,7 @@ use self::heartbeats::Heartbeats;
 use self::load::LoadMonitor;
 use self::rate_limit::RateLimit;
 use crate::context::Context;
-use crate::data::BlockStore;
+use crate::data::{BlockStore, DataStore};
 use crate::message::Liveness;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
@@ -83,6 +83,19 @@ impl FailureDetector {
     /// L8.
     pub fn is_overloaded(&self, context: &Context) -> bool {
         self.load.is_overloaded(context.now.monotonic_ms)
+    }
+
+    /// L8: returns whether this validator's receipts are late because it is one of few slow ones. A bank
+    /// that moves sends its open transfers again, so none should while it or the chain has a backlog.
+    pub fn is_impaired_by_load(&mut self, context: &Context, store: &DataStore) -> bool {
+        let (chain, own_index) = (&context.chain, context.own_index);
+        let is_current = store.blocks.find_last_certified(chain.delivered) <= chain.get_finalized();
+        let should_move = || {
+            context.peers.is_one_of_few_slow(own_index)
+                && !context.is_behind()
+                && !store.pool.has_backlog(own_index)
+        };
+        (self.execution).update_impairment(context.now.monotonic_ms, is_current, should_move)
     }
 
     /// L8. An fsync that does not complete counts too.

@@ -175,13 +175,26 @@ impl Peers {
     pub fn is_slow_leader(&self, leader: ValidatorIndex) -> bool {
         self.has_slow_disk(leader)
             || self.peers[leader].is_lagging
-            || (self.is_overloaded(leader) && self.common_overload_until_ms <= self.now_ms)
             || (self.get_health(leader).is_lagging && !self.is_lag_common())
     }
 
     /// L8: returns whether `validator`, which may be this one, reports that it is short of CPU time.
     pub fn is_overloaded(&self, validator: ValidatorIndex) -> bool {
         self.get_health(validator).is_overloaded
+    }
+
+    /// D2: the same, unless most validators have lately reported that. Faulty ones can cause it by a
+    /// flood, and would then relay every batch.
+    pub fn is_overloaded_relay(&self, validator: ValidatorIndex) -> bool {
+        self.is_overloaded(validator) && self.common_overload_until_ms <= self.now_ms
+    }
+
+    /// L8: returns whether `validator` reports an overload or a lag, and at most `f / 2`, rounded up, do.
+    pub fn is_one_of_few_slow(&self, validator: ValidatorIndex) -> bool {
+        let is_slow = |peer| self.is_overloaded(peer) || self.get_health(peer).is_lagging;
+        is_slow(validator)
+            && !self.is_lag_common()
+            && self.count_validators(is_slow) <= self.committee.get_max_faults().div_ceil(2)
     }
 
     /// L8: returns whether over `f` validators have lately reported a lag, so that every quorum has one.

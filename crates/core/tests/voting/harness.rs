@@ -26,6 +26,8 @@ pub struct Harness {
     pub durable_records: Vec<Record>,
     /// An fsync waits for [`Self::complete_sync`].
     pub is_disk_stalled: bool,
+    /// No block is executed.
+    pub is_ledger_stalled: bool,
     /// If present, it collects the jobs, and none ends.
     pub stalled_jobs: Option<Vec<Job>>,
     pub stop_reasons: Vec<StopReason>,
@@ -102,6 +104,7 @@ impl Harness {
             ledger,
             durable_records,
             is_disk_stalled: false,
+            is_ledger_stalled: false,
             stalled_jobs: None,
             stop_reasons: Vec::new(),
             checked_assertions: Vec::new(),
@@ -275,10 +278,12 @@ impl Harness {
                         Some(jobs) => jobs.push(job),
                         None => inputs.push_back(Input::JobDone(job.compute_result())),
                     },
-                    Action::Finalize { block, .. } => inputs.push_back(Input::Executed(
-                        self.ledger.append_block(block).into(),
-                        self.ledger.state.clone().into(),
-                    )),
+                    Action::Finalize { block, .. } if !self.is_ledger_stalled => {
+                        inputs.push_back(Input::Executed(
+                            self.ledger.append_block(block).into(),
+                            self.ledger.state.clone().into(),
+                        ))
+                    }
                     Action::CheckAssertion(_, assertion) => self.checked_assertions.push(assertion),
                     Action::Stop(reason) => self.stop_reasons.push(reason),
                     _ => {}

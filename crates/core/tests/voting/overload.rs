@@ -1,16 +1,17 @@
 //! Validators that are short of CPU time (L8).
 
-use delmora_core::message::{Health, Heartbeat, Liveness};
+use delmora_core::message::{Health, Heartbeat, Liveness, VoteKind};
 use delmora_core::{Event, Input, Message};
+use delmora_types::api::Impairment;
 use delmora_types::{Manifest, ValidatorIndex};
 
 use crate::harness::Harness;
 use crate::peers::*;
 use crate::verification::build_offer;
 
-fn deliver_report(voter: &mut Harness, sender: ValidatorIndex, is_overloaded: bool) {
+fn deliver_report(voter: &mut Harness, sender: ValidatorIndex, is_lagging: bool) {
     let health = Health {
-        is_overloaded,
+        is_lagging,
         ..Health::default()
     };
     voter.deliver_message(sender, Message::Liveness(Liveness::Health(health)));
@@ -25,7 +26,7 @@ fn start_early_voter() -> Harness {
 }
 
 #[test]
-fn l4_an_overloaded_leader_is_skipped_unless_it_is_the_last_one_left() {
+fn l4_a_lagging_leader_is_skipped_unless_it_is_the_last_one_left() {
     let mut voter = start_early_voter();
     deliver_report(&mut voter, get_leader(0), true);
     let expected = [sign_timeout(voter.index, SLOT, 0, None)];
@@ -36,17 +37,18 @@ fn l4_an_overloaded_leader_is_skipped_unless_it_is_the_last_one_left() {
 }
 
 #[test]
-fn l3_a_view_lasts_longer_if_every_quorum_has_an_overloaded_voter() {
-    for (overloaded_count, timeout_count) in [(1, 1), (2, 0)] {
-        let mut voter = start_early_voter();
+fn l8_a_validator_whose_execution_is_late_sends_its_banks_away_unless_peers_lag_too() {
+    for (is_peer_lagging, expected) in [(false, Some(Impairment::CatchingUp)), (true, None)] {
+        let (mut voter, block) = (start_early_voter(), build_empty_block(get_leader(0)));
         voter.advance_clock(500);
-        voter.deliver_proposal(0, &build_empty_block(get_leader(0)));
+        voter.is_ledger_stalled = true;
+        voter.deliver_proposal(0, &block);
+        voter.deliver_certificate(build_statement(0, VoteKind::Commit, &block));
+        voter.advance_clock(900);
+        assert_eq!(voter.replica.get_impairment(), None);
+        deliver_report(&mut voter, get_leader(0), is_peer_lagging);
         voter.advance_clock(300);
-        for peer in &list_validators_except(&[voter.index, get_leader(0)])[..overloaded_count] {
-            deliver_report(&mut voter, *peer, true);
-        }
-        voter.advance_clock(600);
-        assert_eq!(voter.take_timeouts().len(), timeout_count);
+        assert_eq!(voter.replica.get_impairment(), expected);
     }
 }
 
