@@ -89,3 +89,23 @@ The mean resident memory in each tenth was 112, 120, 122, 124, 125, 126, 126, 12
 
 There is no leak: a second validator had 54.0, 54.4, 54.8 and 56.3 MB beside those filters. The rest is 1 to 4 MB of tables that reach their size in the first two minutes, and free pages that jemalloc keeps for 10 s.
 Those were 20 to 45 MB and follow the recent peaks, such as a merge or a late slot. Nothing was changed: a shorter decay would lower the level by page faults, which the peak cannot afford ([storage-at-the-peak.md](storage-at-the-peak.md)).
+
+## The budgets with blocks of 32 MB
+
+Their sum was 5,428 MiB, and the peak setting has 4,096 (KB460). No run has exceeded 1.9 GB, since no load fills them all at once.
+
+| Budget, MiB | Before | After | Change, or why there is none |
+|---|---|---|---|
+| Batch pool | 1,221 | 1,221 | It follows the credit, which a halt's backlog needs |
+| Clients | 977 | 977 | It also sets the number of connections |
+| Peer messages | 801 | 618 | The sync lane holds 6 full blocks instead of 12 |
+| Index | 795 | 795 | Half of it keeps flushed memtables, which ended a [collapse](time-breakdown.md#the-second-run) |
+| Pending transfers and cached blocks | 767 | 767 | |
+| Block downloads | 626 | 504 | Range sync holds 8 full blocks instead of 12 |
+| Archive | 202 | 171 | A commit no longer copies its batches |
+| The sum, with the WAL and the fixed part | 5,428 | 5,092 | |
+
+The rows are calculated, and the sums are from the log. The smaller windows still [fill the link](sync.md#the-return-of-a-region-at-the-peak) with blocks of 10 MB; a catch-up through full blocks was not measured.
+
+Three further cuts were considered and not built. Two downloads of old blocks instead of four would save 130 MiB, and half the flushed memtables 215. The API's recent blocks usually share 122 MiB with the pool, but not after a range sync.
+Together they leave 4,625 MiB, so the target needs a smaller pool or fewer clients, whose cost in throughput is unknown.

@@ -26,16 +26,19 @@ One shared 32-core machine under other load, release builds without LTO, four va
 **At 300,000 a second** (`delmora load --scenario peak-burst`, 700 banks), three runs, sampled for 20, 10 and 10 s: the lag was 0.32 to 0.65, 0.33 to 0.57 and 0.33 to 0.78 s, without a trend.
 The first took 0.74 cores: execution and decoding 0.45, archive 0.10, index 0.09, sockets 0.08. The largest resident sizes were 567, 529 and 487 MB.
 
-**After a kill and 10 s down at that rate (KB440), one run each:**
+**After a kill and 10 s down at that rate (KB440), one run each unless stated:**
 
 | Catch-up | Lag after the restart | Memory |
 |---|---|---|
 | The block stream | 11 s, growing to 20 s until anchors arrived, then 13 s | 985 MB |
 | Range sync, served at background I/O priority | 11 s, growing to 16 s in 19 s: 0.7 of the chain's rate | 530 MB |
-| Range sync, served at the priority of a peer's | **Not measured** | |
+| Range sync, served at the priority of a peer's | 10 to 11 s, and under 1 s after 6.5, 8 and over 9 s, in three runs | 936 to 986 MB |
 
-The guess behind the last row is that the background's share of a disk with five writers is the limit. No profile confirms it. If it is wrong, the next suspect is that a source runs one read at a time for a connection, and
-that the observer asks one source at a time: spread the requests over the sources.
+So the background's share of a disk with five writers was the limit, and KB440 is closed. The last row was measured later than the others, at load averages of 80 to 108, and no run repeated the old priority.
+A fourth observer started 10 s late with an empty disk, and needed 4.5 s. The slowest run ended at a lag of 3.4 s, while the chain itself had a p99 of 1.5 to 2.5 s.
+An observer took 1.5 and 1.8 of its two cores in the two runs that were sampled, and its ledger thread 0.5, so its CPU is now the limit. No deterministic test covers the priority.
+
+The validators' p99 was 1.8 to 2.6 s in the three runs, and about 0.7 s in the fourth. All five processes shared one disk with other benchmarks, and no run without an observer was made, so the observer's part in that is unknown.
 
 **An empty disk,** with 10.8 million live ids and 15,000 a second, one run, before that change of priority: ready after 17.5 s, of which 15 s were key lists from one source (0.7 million ids a second). Old blocks then came at 2.8 slots a second.
 
@@ -61,4 +64,5 @@ In memory: 748, 797 and 519 without, 844, 820 and 794 through observers, 790 thr
 ## Limits
 
 - A source that keeps its stream 1.5 to 3 s behind is not left, so lookups of unused ids can be `indeterminate` meanwhile.
+- An observer reads from one source over one connection. A kernel's default receive buffer then carries about 45 MB/s at 70 ms (calculated), which is the chain's rate at the peak, so its source must be nearer.
 - A stream can hold a window of blocks before its next proof: 1 GB at the peak. Only sources of 0.4.0 or faulty ones make it do so.

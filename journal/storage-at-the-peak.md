@@ -50,6 +50,34 @@ The same benchmark with `--s3-endpoint`, against a local mock that takes 150 ms 
 
 The cost is up to twelve more parts in memory, and only while segments wait. Networks with small blocks keep three.
 
+## Eviction on a busy disk
+
+Four validators at 100,000 transfers a second on one saturated machine filled its disk in 262 s. The scrub's failing reads of old objects were suspected, but eviction has its own thread and does not depend on them.
+The cause was its [priority](background-io.md): under continuous fsyncs each operation waits eight times the mean duration of one, and a segment takes several hundred small reads before its upload. The index had an exemption, and eviction none.
+
+One validator on two cores, 40 MB a second in slots of 40 ms, so a segment fills in 10 s. Each fsync took 10 ms longer, and the cold store was a directory on the same shared disk. Runs of 80 s, with no violation.
+
+| Eviction | Largest data directory in the fifth and the last tenth, MB | p99, ms |
+|---|---|---|
+| Always in the background | 2,509 and 4,274; 2,603 and 4,421; 2,799 and 4,965 | 439; 528; 2,494 |
+| **Failed:** only the upload's late parts are in the foreground | 2,309 and 3,923 | 1,066 |
+| Everything is, after a third of a segment's time | 2,009 and 2,921 | 1,957 |
+| And no pause if a further segment became due meanwhile (chosen) | 1,943 and 2,104; 1,898 and 2,114; 2,253 and 2,493 | 943; 775; 1,453 |
+
+The higher p99 is the cost on such a disk, and includes the work that the first row left undone. With slots of 250 ms an eviction yields for 21 s, in which the reference load needs 9 MB/s.
+
+## A restart after a burst
+
+The WAL holds a validator's accepted transfers of about 20 slots, and a start looks each up in the index. With groups of 4,096 keys that was one read a transfer: 1.3 GB for a chain of 0.45 GB.
+A group now has 128 MiB of transfers, and a lookup of 16,384 probes or more sorts them by page. In the test, 27,500 keys took 27,894 reads before, and take under 1,000.
+
+The largest bank's validator was killed at 200,000 transfers a second, among four with three cores each. The builds alternated.
+
+| Seconds | Before | After |
+|---|---|---|
+| Recovery of the WAL | 9.5, 7.6, 9.8 | 1.9, 2.2, 2.6 |
+| From the restart to the tip | 11.2, 9.3, 11.6 | 3.2, 3.6, 4.4 |
+
 ## A halt at the peak
 
 Two of four validators froze for 20 s at 100,000 transfers of 400 bytes a second, with three cores and 4 GiB each and one shared disk. Banks resent and polled every 2 s. One run each, and no violation.

@@ -251,3 +251,51 @@ Four processes behind links of 1 Gbit/s, with no violation. Both columns of `reg
 With slots of 250 ms, the first row is 19 times real time. Between its start and the tip the download ran at 110 to 115 slots a second, which is 27 or 28 times, and 75 to 78% of the link with the live traffic. **These runs miss the target of 30,** and `empty-disk` did not gain.
 The ledger thread used 0.3 to 0.7 cores, with a flat profile. Three peers with six requests each are the probable limit.
 With seven validators, one run of a later build fetched 311 slots in 2.40 s, or 32 times real time, and was at the tip 3.16 s after the restart, which is 24 times. The others' p99 was 441 ms. The scenario's own outage of 300 s was not run.
+
+## The return of a region at the peak
+
+On 100 machines a region needed 12.3 s after a freeze of 20 s, and the run's slowest transfer came 6 s after its return. No slot was slow then: 1 to 2% of two seconds' transfers became final at one instant, when the first validators had reached the tip.
+The guess was that banks had returned to one that was still behind. The run's records were not kept, so that is not proved, and a stalled machine elsewhere leaves the same pattern.
+
+| Change | Why | Its own evidence |
+|---|---|---|
+| A validator reports `catching-up` to its banks, from 2 s behind a quorum until 2 s at the tip | Clients compared only slots, so one that touched the tip looked healthy | A simulator test. On the machines all 25 reported it once |
+| A commit writes its pieces without joining them | It copied each batch three times, into up to 64 MB of new pages, under the lock that the WAL needs | Not measured alone |
+| A window of 8 full blocks of 32 MB instead of 12 | [Memory](memory.md#the-budgets-with-blocks-of-32-mb) | Not measured alone |
+| Sync replies go to files before live messages do | Replies to slow laggards could take all send memory | A test, which fails without it. It was not seen in a run |
+
+| 100 machines, one run each, on different machines and with other changes | Before, frozen for 20 s | After, frozen for 30 s |
+|---|---|---|
+| The slowest transfer after the return, ms | 2,112 | 1,477 |
+| The highest p99 of 250 ms after it; the p99 during the catch-up | 1,790; 983 | 942; 800 |
+| The last validator is at the tip, s | 12.3 | 18.9 |
+
+| The returning machines of the second run, by the cores that their hosts took meanwhile | Count | Seconds behind a quorum |
+|---|---|---|
+| Under 1 | 17 | 6.4 to 9.4 |
+| 1 to 1.9 | 6 | 10.3 to 12.1 |
+| 2.6 and 2.7 | 2 | 18.2 and 18.6 |
+
+**The target, 20 s after 35, is missed by proportion on the last two, and was not run.** One quiet machine wrote 250 to 350 MB/s in its catch-up, and its link carries 312. Its ledger thread took 30 to 50 ms a block, and it kept four of six cores busy, the tunnels included.
+So the link, the ledger thread and the cores are all near their limits there, and the starved machines are limited by CPU time. A local profile is flat: hashing is the largest part, at about a tenth.
+
+Four local validators with three cores each, one frozen for 15 s, alternately, at load averages of 90 and more: 3.8 and 3.5 s to the tip before, and 2.9 and 3.5 after. The laggard's largest resident memory was 1,247 and 1,040 MiB, and then 853 and 907.
+
+The simulator's `bench region-return --freeze` at the peak halves the chain's goodput for two seconds, which the machines did not. It charges a whole reply to the core that also handles votes, whereas a real link sends 128 KiB in a turn.
+
+### Small blocks and empty disks: still missed
+
+Four validators with three cores each, on a machine at load averages of 80 to 95, with no violation. The restart is included in the first row, which has 306 to 348 slots of 750 kB in bundles.
+A first pair with single signatures gave 15 for both builds, on a chain that could not carry its load.
+
+| | Six requests a peer | Up to twelve (kept) | And one block at a time while a state is expected (dropped) |
+|---|---|---|---|
+| `region-return`: multiple of real time with slots of 250 ms; the target is 30 | 20 | 19, 17 | |
+| `empty-disk`: seconds from the state to the last of about 185 MB of ids; the target is 2.5 | 3.7, 3.8 | 3.0, 5.7, 3.3 | 2.9 |
+
+- **The guess that three peers with six requests limit `region-return` was wrong.** The ledger thread ran or waited for a core for 50 to 98% of the time, at about 110 slots a second. A block below 3 MiB is executed by that one thread.
+  Workers for small blocks would add a fifth to its CPU time, and the catch-up already takes 1.6 of the reference setting's two cores. They were not tried.
+- The run of 5.7 s shared its disk with the eviction benchmark. In the others the thread that loads the index ran 40 to 75% of the time, with two of the three cores busy.
+- An empty disk first requests a window of old blocks, which the state makes obsolete: 56 requests in the simulator. Holding that to one at a time gained nothing beyond the noise.
+  It also moved the schedule of `a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain`, whose restoration pauses after each piece and then exceeded its 180 s.
+  Resuming such a restoration with the same download, and so with its request size, passed that step and failed the test's last one, which was not traced. Both changes were dropped, and the test is unchanged.

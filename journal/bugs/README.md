@@ -13,11 +13,11 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Partly fixed | 6 to 9% of the goodput | Windows, and a [credit that follows the CPU](../mempool.md). Small banks still wait over 3 s |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Partly fixed | 400 MiB more memory with 32 MB blocks | Eight causes, each of which made a resend or a backlog expensive. The largest bank's backlog can still clear slowly |
-| [KB440](../observers.md) | An observer may not catch up at 300,000 transfers a second | Open | None recorded | The last change was not measured |
 | [KB441](../time-breakdown.md#the-third-run) | Goodput falls while a third of the validators are slow | Open | None recorded | Each link of the second run's loop has a remedy, which suffices for a few slow machines |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats keeps a bank waiting over 10 s | Partly fixed | A penalized origin has less credit | Two causes in the client and two in the core. A chain that has fallen behind still catches up slowly, also with standbys |
 | [KB451](kb451-change-of-400-validators.md) | 400 validators become slow under faults in a change of the set | Open | | Nothing yet |
+| [KB460](../memory.md#the-budgets-with-blocks-of-32-mb) | The memory budgets exceed 4 GiB with blocks of 32 MB | Partly fixed | None measured | Smaller download windows and commit buffers saved 336 of 1,332 MiB |
 
 ## Closed
 
@@ -255,6 +255,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB404](kb404-verify-counts-another-validator.md) | `verify --config` counted another validator's answer | Fixed | A partial list of endpoints gives exit status 3 |
 | [KB411](kb411-validator-below-its-floor-counts-as-a-voter.md) | A validator below its floor counted as a voter | Fixed | None |
 | [KB412](kb412-resubmissions-without-a-window.md) | Resubmissions to saturated validators of 0.4.0 | Fixed | A file on a slow chain of 0.4.0 takes up to 8% longer |
+| [KB440](../observers.md) | An observer did not catch up at 300,000 transfers a second | Fixed | Its source reads those blocks without yielding the disk |
 
 ## Limits that were confirmed
 

@@ -76,6 +76,16 @@ mod tests {
         assert!(total_bytes < 1 << 30, "{total_bytes} bytes in {budgets:?}");
     }
 
+    /// KB460.
+    #[test]
+    #[should_panic = "exceed 4 GiB"]
+    fn budgets_for_blocks_of_32_mb_add_up_to_less_than_four_gibibytes() {
+        let budgets =
+            list_memory_budgets(&Limits::default(), &LedgerOptions::default(), 32_000_000);
+        let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
+        assert!(total_bytes < 4 << 30, "{budgets:?} exceed 4 GiB");
+    }
+
     #[test]
     fn documented_budgets_are_the_defaults() {
         let page = include_str!("../../../docs/operations.md").to_lowercase();
