@@ -94,23 +94,33 @@ impl SampleNetwork {
             spare_addresses: [8, 9].map(|offset| format!("127.0.0.1:{}", first_port + offset)),
             directory,
         };
-        for address in &network.api_addresses {
-            wait_until("the validator serves blocks", || {
-                // A chain that still runs needs an operator to confirm the time since its last block.
-                let readiness = fetch_response(address, "/readyz")?;
-                if let Some(command) = readiness
-                    .split('`')
-                    .find(|text| text.starts_with("delmora resume"))
-                {
-                    let arguments = command.trim_start_matches("delmora ");
-                    build_command(network.directory.path(), arguments)
-                        .output()
-                        .unwrap();
-                }
-                fetch_response(address, "/v1/blocks/1")?.find("200 OK")
-            });
-        }
+        network.resume_until_served("/v1/blocks/1");
         network
+    }
+
+    /// Like [`Self::start`], for a protocol version that this release continues.
+    fn start_chain(sample: &str) -> Self {
+        let network = Self::start(sample);
+        network.resume_until_served("/readyz");
+        network
+    }
+
+    /// A chain whose last block is old needs `f + 1` operators to confirm the time, so each round visits all.
+    fn resume_until_served(&self, path: &str) {
+        let resume_validator = |address: &String| {
+            let readiness = fetch_response(address, "/readyz")?;
+            let mut commands = readiness.split('`');
+            if let Some(arguments) = commands.find(|text| text.starts_with("delmora resume")) {
+                let arguments = arguments.trim_start_matches("delmora ");
+                let mut command = build_command(self.directory.path(), arguments);
+                command.output().unwrap();
+            }
+            fetch_response(address, path)?.find("200 OK")
+        };
+        wait_until(&format!("every validator serves {path}"), || {
+            let results = self.api_addresses.each_ref().map(resume_validator);
+            (!results.contains(&None)).then_some(())
+        });
     }
 
     fn fetch_transfers(&self, index: usize) -> Vec<(u64, Value)> {
@@ -191,7 +201,7 @@ fn a_network_of_version_2_is_served_read_only() {
 
 #[test]
 fn a_network_of_version_3_is_served() {
-    let network = SampleNetwork::start("../node/tests/samples/network-v3.tar.gz");
+    let network = SampleNetwork::start_chain("../node/tests/samples/network-v3.tar.gz");
     let transfers = network.assert_served(1);
     network.assert_repeats_are_finalized(&transfers);
     let readiness = fetch_response(&network.api_addresses[0], "/readyz").unwrap();
@@ -200,7 +210,7 @@ fn a_network_of_version_3_is_served() {
 
 #[test]
 fn a_network_of_version_4_keeps_its_ids_caps_and_traces() {
-    let network = SampleNetwork::start(VERSION_4_SAMPLE);
+    let network = SampleNetwork::start_chain(VERSION_4_SAMPLE);
     let (path, address) = (network.directory.path(), &network.api_addresses[0]);
     network.assert_served(VERSION_4_PAYMENT_COUNT);
     network.write_member_config(0);
@@ -243,7 +253,7 @@ fn a_network_of_version_4_keeps_its_ids_caps_and_traces() {
 
 #[test]
 fn gateways_read_the_payment_details_of_version_4() {
-    let network = SampleNetwork::start(VERSION_4_SAMPLE);
+    let network = SampleNetwork::start_chain(VERSION_4_SAMPLE);
     let read_file = |name| fs::read_to_string(network.directory.path().join(name)).unwrap();
     let _gateways = [0, 1].map(|member| {
         network.write_member_config(member);
@@ -279,7 +289,7 @@ fn gateways_read_the_payment_details_of_version_4() {
 
 #[test]
 fn an_observer_of_version_4_serves_its_directory() {
-    let network = SampleNetwork::start(VERSION_4_SAMPLE);
+    let network = SampleNetwork::start_chain(VERSION_4_SAMPLE);
     let (path, [address, unused_address]) = (network.directory.path(), &network.spare_addresses);
     let spawn_observer = |source: &str| {
         let config = format!(
