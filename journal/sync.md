@@ -299,3 +299,5 @@ A first pair with single signatures gave 15 for both builds, on a chain that cou
 - An empty disk first requests a window of old blocks, which the state makes obsolete: 56 requests in the simulator. Holding that to one at a time gained nothing beyond the noise.
   It also moved the schedule of `a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain`, whose restoration pauses after each piece and then exceeded its 180 s.
   Resuming such a restoration with the same download, and so with its request size, passed that step and failed the test's last one, which was not traced. Both changes were dropped, and the test is unchanged.
+
+`bench-sync --cpu-cost-factor 3 --outage-s 45` went from 2,750 to 3,250 ms in the same period, and takes 3,130 with six requests a peer; one seed each. Its download is about as fast as before, and the last three slots take longer. The commit was not found.
