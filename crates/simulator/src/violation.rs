@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A property that the simulator checks. `docs/simulator.md` defines each one.
+/// A property that the simulator checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Invariant {
     /// P1: one block per slot among all finalizations, decisions and possible certificates.
@@ -11,9 +11,11 @@ pub enum Invariant {
     Validity,
     /// P2, R1: voters and finalizers hold the block on disk.
     Durability,
-    /// P3: blocks are delivered once, in slot order.
+    /// P3: blocks are delivered once, in slot order, and a restarted validator is not ready below a
+    /// slot that it has shown.
     Order,
-    /// P6: a key takes effect once, and no checkpoint contradicts the chain.
+    /// P6: a key takes effect once, no checkpoint contradicts the chain, and no honest validator
+    /// would attest the absence of an applied transfer.
     ExactlyOnce,
     /// N1 to N4: no cap is exceeded, and each applied payment is in the totals of exactly one cycle.
     Settlement,
