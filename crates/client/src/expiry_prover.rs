@@ -21,6 +21,12 @@ use crate::{Error, StatementFollower};
 /// The ids are stored and discarded in groups of this period.
 const GROUP_MS: u64 = 1000;
 
+/// After a halt every bank asks at once, and the network attests a few hundred assertions a second at most.
+pub(crate) const COVERAGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// One refusal can come from a validator that lacks the last slot, or is faulty.
+const MAX_REFUSAL_COUNT: u64 = 5;
+
 /// Without a block that late, the chain is halted.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -35,7 +41,7 @@ enum Evidence {
 #[derive(Clone, Copy)]
 pub(crate) struct Coverage {
     first_id_ms: u64,
-    end_ms: u64,
+    pub end_ms: u64,
 }
 
 /// What the owner tells the task.
@@ -216,9 +222,19 @@ impl EvidenceReader {
             "/v1/members/{member}/coverage?first_id_ms={}&after={}&to={}",
             claim.first_id_ms, claim.after_slot, claim.last_slot
         );
+        let refusal_count = &AtomicU64::new(0);
         let request_coverage = async |endpoint: usize| {
             let mut certificate: CoverageCertificate =
-                pool.connections[endpoint].get_json(path).await?;
+                match pool.connections[endpoint].get_json(path).await {
+                    // As for a member that has not migrated. Its expired transfers must not wait for the timeout.
+                    Err(RequestError::Http { status, .. })
+                        if (status == 400 || status == 404)
+                            && refusal_count.fetch_add(1, Relaxed) >= MAX_REFUSAL_COUNT =>
+                    {
+                        return Ok(None);
+                    }
+                    result => result?,
+                };
             // The signatures must be on the client's own claim.
             let first_id_ms = certificate.claim.first_id_ms;
             certificate.claim = CoverageClaim {
@@ -227,18 +243,20 @@ impl EvidenceReader {
             };
             let verify = || pool.verifier.get_history().verify_coverage(&certificate);
             pool.verify_response(endpoint, verify).await?;
-            Ok(Coverage {
+            Ok(Some(Coverage {
                 first_id_ms,
                 end_ms,
-            })
+            }))
         };
         // As for an absence, the signers must not be of a set that has ended long ago.
         pool.synchronize_configuration().await;
-        let reading = pool.read_with_failover(REQUEST_TIMEOUT, request_coverage);
-        let result = timeout(2 * REQUEST_TIMEOUT, reading).await;
+        let reading = pool.read_with_failover(COVERAGE_TIMEOUT / 2, request_coverage);
+        let result = timeout(COVERAGE_TIMEOUT, reading).await;
         let (_, coverage) = result.map_err(|_| Error::Unavailable {
             last_failure: "no attestation in time".into(),
         })??;
-        Ok(coverage)
+        coverage.ok_or_else(|| Error::Unavailable {
+            last_failure: "the validators refuse the claim".into(),
+        })
     }
 }

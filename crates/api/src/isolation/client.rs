@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use delmora_types::{AbsenceCertificate, AbsenceClaim};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::batcher::Batcher;
 use super::memory::{ClientMemory, MemoryBudget, Reservation};
@@ -12,6 +13,9 @@ use super::scheduler::{ATTESTATIONS_PER_CLIENT, JobQueue, Semaphores};
 use super::task_group::{Spawner, TaskGroup};
 use crate::access::ClientId;
 use crate::limits::Limits;
+
+/// It exceeds what the client library sends of transfers that it knows to have expired.
+pub(crate) const MAX_WAITING_EXPIRY_COUNT: usize = 16_000;
 
 type AbsenceBatcher = Batcher<(Vec<AbsenceClaim>, Arc<Reservation>), Vec<AbsenceCertificate>>;
 
@@ -24,6 +28,8 @@ pub(crate) struct Client {
     pub absence_requests: Arc<AbsenceBatcher>,
     /// The same for claims that can wait for the peers' cold stores.
     pub history_absence_requests: Arc<AbsenceBatcher>,
+    /// The expired transfers of its submissions that wait for their proofs.
+    pub waiting_expiries: Arc<Semaphore>,
     semaphores: Semaphores,
 }
 
@@ -61,6 +67,7 @@ impl ClientRegistry {
                 AbsenceClaim::MAX_COUNT,
                 ATTESTATIONS_PER_CLIENT,
             ),
+            waiting_expiries: Arc::new(Semaphore::new(MAX_WAITING_EXPIRY_COUNT)),
             semaphores: Semaphores::for_client(),
         });
         clients.insert(id, Arc::downgrade(&client));

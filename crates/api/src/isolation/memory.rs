@@ -114,6 +114,11 @@ impl ClientMemory {
         })
     }
 
+    /// Returns whether all clients together hold over half of the budget.
+    pub fn is_budget_half_used(&self) -> bool {
+        self.budget.get_used_bytes() > self.budget.get_max_bytes() / 2
+    }
+
     pub fn get_headroom(&self, priority: Priority) -> Option<usize> {
         let budget = &self.budget;
         let free_bytes = budget

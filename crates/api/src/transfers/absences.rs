@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use delmora_types::api::TransferStatus;
 use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::answer::Answer;
 use crate::error::ApiError;
+use crate::isolation::client::MAX_WAITING_EXPIRY_COUNT;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
@@ -16,6 +19,31 @@ const SIGNATURE_BYTES: usize = 66;
 /// Half of a client's timeout for a lookup.
 const OPTIONAL_ABSENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const OPTIONAL_ABSENCE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(5);
+
+/// Lets the `expired` ones of `answers` wait for their proofs while the result lives, or else makes them retryable.
+///
+/// After a halt, their proofs take many seconds. Meanwhile they would hold the memory and the client's window
+/// that new transfers need, which would then expire too. A client's first request always waits.
+pub(super) fn limit_waiting_expiries(
+    caller: &Caller,
+    answers: &mut [Answer],
+) -> Option<OwnedSemaphorePermit> {
+    let is_expired = |answer: &Answer| answer.result.status == TransferStatus::Expired;
+    let count = answers.iter().filter(|answer| is_expired(answer)).count();
+    if count == 0 {
+        return None;
+    }
+    let client = &caller.connection.client;
+    let is_first = client.waiting_expiries.available_permits() == MAX_WAITING_EXPIRY_COUNT;
+    let permit = (client.waiting_expiries.clone())
+        .try_acquire_many_owned(count.min(MAX_WAITING_EXPIRY_COUNT) as u32)
+        .ok()
+        .filter(|_| is_first || !client.memory.is_budget_half_used());
+    for answer in (answers.iter_mut()).filter(|answer| permit.is_none() && is_expired(answer)) {
+        answer.set_retryable("too many expired transfers wait for their proofs");
+    }
+    permit
+}
 
 /// Replaces the answer at each index by `expired` with the certificate of its claim, or else makes it retryable.
 pub(super) async fn attach_absences(

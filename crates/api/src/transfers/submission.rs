@@ -9,7 +9,7 @@ use delmora_types::api::TransferResult;
 use delmora_types::api::TransferStatus::{Expired, Indeterminate};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::absences::attach_absences;
+use super::absences::{attach_absences, limit_waiting_expiries};
 use super::admission::{Admitter, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
 use super::candidate::{Admission, Admissions, Candidate, count_transfers, iter_transfers};
@@ -127,6 +127,8 @@ impl Submission<'_> {
         (self.caller.reservation).add_bytes(answer_count * ANSWER_BYTES, Priority::Completion)?;
         let mut answers = Vec::with_capacity(answer_count);
         (admissions.into_iter()).for_each(|admission| admission.append_answers(&mut answers));
+        let _permit =
+            (self.has_receipts).then(|| limit_waiting_expiries(self.caller, &mut answers));
         // Boxed, so that a waiting request does not hold the memory of these steps.
         if answers.iter().any(|answer| answer.is_provisional) {
             Box::pin(self.confirm_answers(candidates, &mut answers)).await;

@@ -85,6 +85,8 @@ pub(super) struct Submission {
     pub byte_count: usize,
     /// Whether all of its transfers had expired when it was sent.
     is_expired: bool,
+    /// The latest deadline of its transfers.
+    pub deadline: Time,
 }
 
 pub(super) struct Backlog {
@@ -384,18 +386,19 @@ impl Backlog {
         due_at: Time,
         outbox: &mut Outbox,
     ) {
-        let (mut byte_count, mut waiting_since, mut is_expired) = (0, outbox.now, true);
+        let (mut byte_count, mut waiting_since, mut deadline) = (0, outbox.now, Time::ZERO);
         for id in &transfers {
             let Some(entry) = self.entries.get_mut(*id) else {
                 continue;
             };
             entry.holders.insert(endpoint);
-            is_expired &= entry.deadline <= outbox.now;
+            deadline = deadline.max(entry.deadline);
             byte_count += entry.byte_size;
             waiting_since = entry
                 .waiting_since
                 .map_or(waiting_since, |since| since.min(waiting_since));
         }
+        let is_expired = deadline <= outbox.now;
         if matches!(role, Role::Active { .. }) {
             self.window.add_request(byte_count, is_expired);
         }
@@ -412,6 +415,7 @@ impl Backlog {
                 progress_at: Time::ZERO,
                 byte_count,
                 is_expired,
+                deadline,
             },
         );
     }

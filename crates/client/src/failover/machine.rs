@@ -14,8 +14,8 @@ use super::outbox::Outbox;
 use super::selector::Selector;
 use super::send_schedule::SendSchedule;
 use super::timing::{
-    EARLY_SEND_INTERVAL, MAX_RETRY_AFTER, MAX_STALL_TIMEOUT, POLL_TIMEOUT, RETRY_BACKOFF,
-    SEAL_JITTER, Timing,
+    EARLY_SEND_INTERVAL, EXPIRED_BACKOFF, MAX_RETRY_AFTER, MAX_STALL_TIMEOUT, POLL_TIMEOUT,
+    RETRY_BACKOFF, SEAL_JITTER, Timing,
 };
 
 /// Settings of a [`Failover`].
@@ -45,6 +45,8 @@ pub struct Failover {
     emptied_at: Time,
     /// No request is sent before its end, because the validator has refused transfers.
     overload_backoff: Backoff,
+    /// The same for expired transfers, whose refusal delays no other.
+    expired_backoff: Backoff,
     /// The expired polls that are sent again at the next poll, without the transfers that end until then.
     expired_polls: Vec<(EndpointIndex, Vec<TransferId>, Role)>,
     max_faults: usize,
@@ -70,6 +72,7 @@ impl Failover {
             linger_until: Time::ZERO,
             emptied_at: Time::ZERO,
             overload_backoff: RETRY_BACKOFF,
+            expired_backoff: EXPIRED_BACKOFF,
             expired_polls: Vec::new(),
             max_faults: 0,
             previous_endpoint: None,
@@ -223,7 +226,12 @@ impl Failover {
                         self.schedule
                             .update_times(submission.due_at, &seal_schedule);
                     }
-                    self.update_overload_delay(submission.due_at, &answers, retry_after);
+                    if now < submission.deadline {
+                        self.update_overload_delay(submission.due_at, &answers, retry_after);
+                    } else if answers.contains(&TransferResponse::Overloaded) {
+                        self.expired_backoff.start_delay(now);
+                        self.backlog.queue.expired_pause_end = self.expired_backoff.ends_at;
+                    }
                 }
                 self.handle_answers(id, submission, &answers)
             }
@@ -407,6 +415,7 @@ impl Failover {
     pub fn poll_actions(&mut self, now: Time) -> Vec<Action> {
         let planned_wake_at = std::mem::replace(&mut self.outbox.wake_at, Time::MAX);
         self.outbox.now = now;
+        self.outbox.poll_timer(self.expired_backoff.ends_at);
         for (endpoint, mut transfers, role) in std::mem::take(&mut self.expired_polls) {
             transfers.retain(|&id| self.backlog.contains_transfer(id));
             if !transfers.is_empty() {

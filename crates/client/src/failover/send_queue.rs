@@ -70,6 +70,8 @@ pub(super) struct SendQueue {
     now: Time,
     /// How long after its deadline a transfer enters the expired lane. Until then it is in none.
     pub expiry_delay: Time,
+    /// The expired lane is empty before this time.
+    pub expired_pause_end: Time,
     /// A transfer that becomes late stays until it is the first.
     timely: OrderedTransfers,
     pub timely_bytes: usize,
@@ -112,6 +114,7 @@ impl SendQueue {
         match lane {
             Lane::Timely => (self.timely.get_first()).map(|(id, first)| (first.deadline, id)),
             Lane::Late => (self.late.last().copied()).filter(|(deadline, _)| *deadline > self.now),
+            Lane::Expired if self.now < self.expired_pause_end => None,
             Lane::Expired => (self.late.first().copied())
                 .filter(|(deadline, _)| deadline.saturating_add(self.expiry_delay) <= self.now),
         }

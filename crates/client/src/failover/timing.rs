@@ -23,6 +23,9 @@ pub(crate) const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The delay after a failed request or an `overloaded` answer.
 pub(crate) const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(25), Duration::from_millis(500));
+/// The pause of the expired transfers after such an answer for one of them. Their proofs are rare and not urgent.
+pub(super) const EXPIRED_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
 /// How long other endpoints are preferred after a failure.
 pub(super) const AVOIDANCE_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(2), Duration::from_secs(16));

@@ -9,7 +9,7 @@ use delmora_types::clock::get_unix_time_ms;
 
 use super::Submitter;
 use super::expiry_state::{Candidate, Expiries};
-use crate::expiry_prover::{Coverage, ExpiryProver};
+use crate::expiry_prover::{COVERAGE_TIMEOUT, Coverage, ExpiryProver};
 use crate::failover::{Time, TransferId};
 use crate::id_state::IdState;
 
@@ -22,7 +22,8 @@ const LEAD_TIME: Duration = Duration::from_secs(4);
 const MIN_TRANSFER_COUNT: usize = 256;
 /// The statement is not read for an id whose time is further before its submission.
 const MAX_ID_AGE_MS: u64 = 10_000;
-/// How long an expired transfer waits for the prover before it is sent.
+/// How long an expired transfer waits for the prover before it is sent, unless a candidate still awaits its
+/// coverage. Absences compete with that for the same attesters, and a backlog needs thousands of them.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The prover ends after this long without a transfer at risk, and restarts this long after a failure.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -116,8 +117,13 @@ impl Submitter {
         } else {
             candidates = Vec::new();
         }
+        let deadlines_ms = candidates.iter().map(|candidate| candidate.expires_at_ms);
+        let uncovered_ms = (deadlines_ms.filter(|time_ms| *time_ms >= expiries.covered_ms)).min();
+        let overdue_ms =
+            uncovered_ms.map_or(0, |time_ms| get_unix_time_ms().saturating_sub(time_ms));
+        let delay = (PROOF_TIMEOUT + Duration::from_millis(overdue_ms)).min(COVERAGE_TIMEOUT);
         (expiries.candidates, expiries.next_scan_at) = (candidates, now + SCAN_INTERVAL);
-        (self.failover).set_expiry_delay(PROOF_TIMEOUT * expiries.prover.is_some().into());
+        (self.failover).set_expiry_delay(delay * expiries.prover.is_some().into());
     }
 
     /// Ends the transfers whose expiry `coverage` proves. `None` is the prover's failure.
@@ -130,6 +136,7 @@ impl Submitter {
             };
             return self.failover.set_expiry_delay(Duration::ZERO);
         };
+        expiries.covered_ms = coverage.end_ms;
         let is_expired = |candidate: &mut Candidate| {
             prover.proves_expiry(coverage, candidate.key, candidate.expires_at_ms)
         };

@@ -17,6 +17,8 @@ pub(super) struct Candidate {
 pub(super) struct Expiries {
     pub prover: Option<ExpiryProver>,
     pub candidates: Vec<Candidate>,
+    /// The end of the last coverage. A candidate with an earlier deadline needs a validator's answer.
+    pub covered_ms: u64,
     pub next_scan_at: Time,
     /// When the last scan had a candidate.
     pub needed_at: Time,
