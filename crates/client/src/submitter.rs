@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Hash, IdKind, MemberId, SigningKey, Transfer};
+use delmora_types::{Hash, IdKind, MemberId, SigningKey, Transfer, TransferKey};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
@@ -74,7 +74,8 @@ struct Entry {
     /// It replaces the unsigned transfer of `attempt` from the first request on.
     bundle_member: Option<BundleMember>,
     /// These fields of the transfer are copied, because its bytes have left the cache when they are needed.
-    debtor: MemberId,
+    key: TransferKey,
+    is_marker: bool,
     charged_bytes: u32,
     expires_at_ms: u64,
 }
@@ -109,7 +110,8 @@ impl AttemptQueue {
         let transfer = attempt.transfer.as_ref();
         let byte_size = transfer.get_charged_size();
         let entry = Entry {
-            debtor: transfer.get_debtor_member(),
+            key: transfer.get_key(),
+            is_marker: transfer.is_marker(),
             charged_bytes: byte_size as u32,
             expires_at_ms: transfer.get_expires_at_ms(),
             attempt,
@@ -354,7 +356,7 @@ impl Submitter {
                 .as_local()?;
             Some(UnsignedItem {
                 label: id,
-                debtor: entry.debtor,
+                debtor: entry.key.debtor_member,
                 transfer: &attempt.transfer,
                 secret_key,
                 needs_signature: attempt.needs_signature,
@@ -388,7 +390,7 @@ impl Submitter {
         let task = match request {
             Request::Submit(ref ids) => {
                 let items = self.collect_items(ids);
-                self.member = Some(self.entries[ids[0]].debtor);
+                self.member = Some(self.entries[ids[0]].key.debtor_member);
                 let needs_response = self.failover.needs_impairment_response(endpoint);
                 self.tasks.spawn(async move {
                     (

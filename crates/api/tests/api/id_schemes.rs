@@ -396,6 +396,36 @@ async fn full_attestation_requests_of_one_client_are_open_concurrently(scheme: I
     }
 }
 
+#[tokio::test]
+async fn expired_transfers_beyond_a_limit_do_not_wait_for_their_attestations() {
+    let fixture = Dated.start_fixture().await;
+    advance_time(&fixture, WINDOW_MS);
+    let ids = 0..17 * AbsenceClaim::MAX_COUNT as u128;
+    let transfers =
+        Vec::from_iter(ids.map(|id| sign_payment(&fixture, Dated.build_id(id), 100, 0)));
+    let slow_peers = fixture.backend.attestation_lock.write().await;
+    let parts = transfers.chunks(AbsenceClaim::MAX_COUNT);
+    let requests = Vec::from_iter(parts.map(|part| fixture.start_submit(part, 0)));
+    wait_until(|| requests.iter().any(|request| request.is_finished())).await;
+    drop(slow_peers);
+    let results = Vec::from_iter(
+        join_all(requests)
+            .await
+            .into_iter()
+            .flat_map(Result::unwrap),
+    );
+    let (expired, refused): (Vec<_>, Vec<_>) =
+        results.iter().partition(|result| result.status == Expired);
+    assert!(!expired.is_empty() && !refused.is_empty());
+    for result in refused {
+        let reason = "too many expired transfers wait for their proofs";
+        assert_eq!(
+            (result.status, result.reason.as_deref()),
+            (Overloaded, Some(reason))
+        );
+    }
+}
+
 /// Blocks replay arbitrary signed bodies of three ids while time passes, around the submissions.
 async fn no_replay_contradicts_an_answer(scheme: IdScheme) {
     let mut statuses = HashSet::new();

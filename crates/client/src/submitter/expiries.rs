@@ -46,15 +46,15 @@ impl Submitter {
         let window_ms = (self.pool.verifier.get_parameters()).get_deduplication_window_ms();
         let submitted_by = now.saturating_sub(MIN_WAIT);
         let build_candidate = |(id, submitted_at): (TransferId, Time)| {
-            let transfer = self.entries[id].attempt.transfer.as_ref();
-            let (key, expires_at_ms) = (transfer.get_key(), transfer.get_expires_at_ms());
+            let entry = &self.entries[id];
+            let (key, expires_at_ms) = (entry.key, entry.expires_at_ms);
             let submitted_ms = now_ms.saturating_sub((now - submitted_at).as_millis() as u64);
             let id_ms =
                 (key.get_time_ms()).filter(|id_ms| id_ms + MAX_ID_AGE_MS >= submitted_ms)?;
             // After the end of its range, a validator's answer is final.
             let is_in_range = key.get_deadline_ms(0, window_ms) > Some(now_ms.max(expires_at_ms));
             let is_candidate = is_in_range
-                && !transfer.is_marker()
+                && !entry.is_marker
                 && *member.get_or_insert(key.debtor_member) == key.debtor_member;
             is_candidate.then_some(Candidate {
                 id,

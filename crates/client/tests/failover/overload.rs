@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use delmora_client::failover::{Failure, HOME, TransferResponse};
 
-use crate::network::{Behavior, Network};
+use crate::network::{Behavior, HEALTHY_LATENCY_MS, Network};
 
 /// Returns the gaps between the requests of one transfer that its only validator, of release 0.4.0, refuses.
 fn list_retry_delays_ms(retry_after: Option<Duration>) -> Vec<u64> {
@@ -74,6 +74,23 @@ fn a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid() {
     network.drain_transfers();
     let latency_ms = network.latencies_ms[&id];
     assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
+}
+
+#[test]
+fn a_refused_expired_transfer_is_retried_with_a_backoff_of_its_own() {
+    let mut network = Network::start("a", 0);
+    network.validity = Some(Duration::ZERO);
+    let id = network.submit_transfer();
+    network.validity = None;
+    network.behaviors[HOME] = Behavior::Answering(TransferResponse::Overloaded, Some(id));
+    network.run_for(2000);
+    network.submissions.clear();
+    network.run_for(20_000);
+    let request_count = network.submissions.len();
+    assert!((5..=7).contains(&request_count), "{request_count}");
+    let new_id = network.submit_transfer();
+    network.run_for(HEALTHY_LATENCY_MS);
+    assert!(network.latencies_ms.contains_key(&new_id));
 }
 
 #[test]
