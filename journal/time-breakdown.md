@@ -120,7 +120,7 @@ The median slot at 300,000 a second is only 29 ms later than at 15,000. What rem
 
 **The loop is broken for a few slow machines, and not for a third.** In `peak-uneven` a changing 33 validators have a fifth of their cores, so every quorum needs all the others, including those with steal. Half of the prepare votes came 277 ms into the median slot,
 backups decided 59 of 76 slots, and there were 303,000 requests for batches, 192,000 refused batches and 1,149 failovers. Repeats stayed at 10% of the bytes and execution at 47 ms a block, so the index is no longer the cause.
-The mean wait for batches was 932 ms, with the median machine at 1.7 of six cores and 18% of its link. So batches are waited for, probably behind slow relays and refusals; that was not isolated (KB441).
+The mean wait for batches was 932 ms, with the median machine at 1.7 of six cores and 18% of its link. So batches are waited for, probably behind slow relays and refusals; that was not isolated. [KB441](bugs/kb441-slow-third-at-the-peak.md) has the causes, and corrects this reading.
 
 ## What stands in the way
 

@@ -13,7 +13,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Partly fixed | 6 to 9% of the goodput | Windows, and a [credit that follows the CPU](../mempool.md). Small banks still wait over 3 s |
 | [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
 | [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Partly fixed | 400 MiB more memory with 32 MB blocks | Eight causes, each of which made a resend or a backlog expensive. The largest bank's backlog can still clear slowly |
-| [KB441](../time-breakdown.md#the-third-run) | Goodput falls while a third of the validators are slow | Open | None recorded | Each link of the second run's loop has a remedy, which suffices for a few slow machines |
+| [KB441](kb441-slow-third-at-the-peak.md) | Goodput falls while a third of the validators are slow | Partly fixed | Up to one more block in flight | Slow validators no longer relay or request what they have queued. Over `f` of them still set the chain's speed |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats keeps a bank waiting over 10 s | Partly fixed | A penalized origin has less credit | Two causes in the client and two in the core. A chain that has fallen behind still catches up slowly, also with standbys |
 | [KB470](kb470-expired-backlog-starves-new-transfers.md) | After a halt, the proofs of expired transfers starve new ones | Partly fixed | An expired transfer can wait 20 s for a prover | Limits on waiting proofs, a longer timeout and a backoff. Recovery still takes 8 to 18 s |

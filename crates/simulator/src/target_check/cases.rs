@@ -47,6 +47,20 @@ pub(super) const CASES: &[Case] = &[
     use_targets("bench saturation --machine-costs --validators 16"),
     use_targets("bench expiring-backlog --machine-costs --validators 16"),
     use_targets("bench retry-storm --machine-costs --outage-s 120 --validators 16"),
+    // KB451. With this cost factor, a certificate to all peers takes as long as it does at 400 validators.
+    use_targets(
+        "bench reconfiguration --validators 100 --rate 1500 --even-leaders --cpu-cost-factor 8",
+    ),
+    // KB441. The median was over this limit while overloaded validators relayed.
+    use_limits(
+        "bench peak-uneven --validators 28 --even-leaders --duration-s 10",
+        &[
+            Limit(P50Ms, 900.0),
+            Limit(MaxLatencyMs, 2_000.0),
+            COMPLETION,
+        ],
+    ),
+    use_targets("bench peak-burst --validators 28 --even-leaders --duration-s 4"),
     use_targets("bench asynchrony --machine-costs --duration-s 10"),
     use_targets("bench overload --machine-costs --duration-s 10"),
     use_targets("bench full-blocks --machine-costs --duration-s 10"),
