@@ -162,7 +162,7 @@ impl DataStore {
             is_complete &= matches!(content, Content::Valid(..));
             match content {
                 Content::Valid(batch, verified)
-                    if !context.is_batch_valid(batch, verified, slot) =>
+                    if !verified.is_batch_valid(context, batch, slot) =>
                 {
                     byte_count += max_block_bytes
                 }

@@ -125,7 +125,7 @@ impl Pool {
             let Some(batch) = entry.content.get_batch() else {
                 continue;
             };
-            let is_revoked = matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, next));
+            let is_revoked = matches!(&entry.content, Content::Valid(_, verified) if !verified.is_batch_valid(context, batch, next));
             let decided_count = self.copies.count_decided(entry.holder);
             let iter_deadlines_ms = || batch.iter().map(get_deadline_ms);
             let min_deadline_ms = *(entry.min_deadline_ms)
