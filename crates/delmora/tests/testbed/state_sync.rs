@@ -149,6 +149,8 @@ fn recover_from_each_loss(has_cold_store: bool) {
     // The quorum now needs the restored validator.
     drop(processes.remove(0));
     pay_new_transfer(&network, host);
+    // The backup has slot 1, so nothing above has waited for the blocks between it and the synced state.
+    host.wait_for_text("/metrics", "delmora_archive_missing_slots 0");
     assert!(processes.pop().unwrap().stop_with(Signal::SIGTERM));
     let cold_store = format!(
         "--cold-store file://{}",
