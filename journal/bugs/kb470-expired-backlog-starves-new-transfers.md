@@ -34,4 +34,7 @@ A run without a loss after the halt would finalize about 70,000 a second. The la
 ## What remains
 
 New transfers still expire for 8 to 18 s after the halt, and the last expiry was proved 41 and 42 s after its deadline. All 16 cores were busy, about half of them in the generator, and validators read up to 250 MB a second.
-Each of a bank's clients proves the same expiries, and one that gets a transfer after its deadline sends it at once. An assertion that covers several members would raise the rate of proofs, and was not tried. No deterministic test shows the remainder, because the simulator has no attestations in its API.
+Each of a bank's clients proves the same expiries, and one that gets a transfer after its deadline sends it at once. An assertion that covers several members would raise the rate of proofs, and was not tried.
+
+One part of the remainder has a deterministic test, `a_new_transfer_does_not_wait_for_the_proofs_of_a_window_of_expired_transfers`. A request that was sent before its deadline counts against the window until it is answered,
+so in the client's mock network a new transfer waits 10.5 s for the end of those polls. Counting such requests as expired from their deadline on was not tried, and their share of the measured delay is unknown.

@@ -194,6 +194,11 @@ impl Network {
         }
     }
 
+    /// Has no slot take the transfers that validators hold. Their requests stay open, as while an absence is attested.
+    pub fn expire_held_transfers(&mut self) {
+        self.unsealed.fill(BTreeSet::new());
+    }
+
     /// Loses the open submit requests, as a broken connection does: no validator gets or answers them.
     pub fn drop_open_submissions(&mut self) {
         self.unsealed.fill(BTreeSet::new());

@@ -76,6 +76,38 @@ fn a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid() {
     assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
 }
 
+/// Returns the latency of the first transfer after a halt, in which `expired_count` transfers were sent and expired.
+fn measure_latency_after_expiries_ms(expired_count: usize) -> u64 {
+    let mut network = Network::start("a", 0);
+    network.behaviors[HOME] = Behavior::StatingWindow(40_000);
+    network.submit_transfer();
+    network.drain_transfers();
+    (network.is_halted, network.validity) = (true, Some(Duration::from_secs(4)));
+    (0..expired_count).for_each(|_| _ = network.submit_transfer());
+    network.run_for(10_000);
+    network.expire_held_transfers();
+    (network.is_halted, network.validity) = (false, None);
+    let id = network.submit_transfer();
+    while !network.latencies_ms.contains_key(&id) {
+        network.run_for(1);
+    }
+    network.latencies_ms[&id]
+}
+
+#[test]
+fn a_new_transfer_does_not_wait_for_the_proofs_of_a_few_expired_transfers() {
+    let latency_ms = measure_latency_after_expiries_ms(10);
+    assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
+}
+
+/// KB470. A request that was sent before its deadline counts against the window until it is answered.
+#[test]
+#[should_panic = "a new transfer took"]
+fn a_new_transfer_does_not_wait_for_the_proofs_of_a_window_of_expired_transfers() {
+    let latency_ms = measure_latency_after_expiries_ms(1000);
+    assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
+}
+
 #[test]
 fn a_refused_expired_transfer_is_retried_with_a_backoff_of_its_own() {
     let mut network = Network::start("a", 0);
