@@ -265,6 +265,16 @@ def test_the_rate_includes_the_slots_before_a_restart(validators, page):
     assert page.inner_text("#latency-median") == "50 ms"
 
 
+def test_the_maximum_includes_the_latencies_from_before_a_restart(validators, page):
+    status = fetch_ready_status(page, validators[0])
+    status["health"]["max_finality_ms"] = 5
+    page.route(re.compile("/v1/status"), lambda route: route.fulfill(json=status))
+    page.route(re.compile("/v1/block-summaries"), send_slots_across_a_restart)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#slots li")).to_have_count(120)
+    assert page.inner_text("#latency-maximum") == "50 ms"
+
+
 def test_a_slot_without_a_latency_is_not_drawn_as_the_fastest(validators, page):
     open_page_after_a_restart(validators[0], page)
     bars = page.locator("#slots li")

@@ -5,6 +5,7 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const VISIBLE_SLOT_COUNT = 120;
 const RATE_PERIOD_MS = 5000;
+const MAXIMUM_PERIOD_MS = 300_000;
 // The validator keeps the finalization times of this many slots.
 const MAX_FETCHED_SLOT_COUNT = 256;
 const LAG_THRESHOLD_MS = 2000;
@@ -102,11 +103,15 @@ function computeTransferRate(summaries, timeMs) {
 }
 
 // A slot that is still open counts with its age, so the figures show a halt while it lasts.
-function renderFigures(summaries, { time_ms, stall_ms, max_finality_ms: maximumMs }, isBehind) {
+function renderFigures(summaries, { time_ms, stall_ms, max_finality_ms }, isBehind) {
   // The second condition excludes older blocks that this validator fetched after a pause.
   const latencies = sortLatencies(summaries.filter(({ finalized_at_ms, timestamp_ms }) =>
     finalized_at_ms > time_ms - RATE_PERIOD_MS && timestamp_ms > summaries.at(-1).timestamp_ms - RATE_PERIOD_MS));
   const medianMs = latencies[Math.floor(latencies.length / 2)];
+  // The page can still have latencies from before the validator's restart, which its maximum lacks.
+  const recent = summaries.filter(({ finalized_at_ms }) => finalized_at_ms > time_ms - MAXIMUM_PERIOD_MS);
+  const chartMaximumMs = sortLatencies(recent).at(-1);
+  const maximumMs = chartMaximumMs > (max_finality_ms ?? 0) ? chartMaximumMs : max_finality_ms;
   const ongoing = `over ${formatLatency(stall_ms)}`;
   const figures = {
     "transfer-rate": formatNumber(computeTransferRate(summaries, time_ms)),
