@@ -35,7 +35,7 @@ Two runs; the script failed in the first before the retirement.
 | Across the retirement | 283 | 341 | 0.80 |
 | One key again | 278 | 291 | 0.81 |
 
-No transfer was unfinished. A retirement with a large backlog of single signatures by the retired key was not measured: its origin verifies each by itself. The simulator has no rotations, since the second verification uses real signatures.
+No transfer was unfinished. A retirement with a large backlog of single signatures [stalls the consensus thread](release-user-test.md#a-retirement-under-load). The simulator has no rotations, since the second verification uses real signatures.
 
 ## Governance keys
 
