@@ -67,7 +67,7 @@ A gateway with a retired key fails `/readyz`, answers `PDNG` for new payments, a
 | Status page | A kill, a pause, a halt, a restart in it, a lost disk and an observer, with the page open | After a restart the maximum was 5 ms beside a median of 52. Fixed |
 | The manual | The commands of the pages for banks, the gateway, settlement, statements, observers, the ceremony, access and Python, and the API's main requests | They work. With a built binary, the first pacs.002 came 1.3 s after `devnet` started |
 
-The manual lacked how to replace or back up a governance key in an HSM. It also did not say that `verify --unpaid` needs a gateway's ledger id: under its UETR, a paid return is `not_paid_yet`.
+The manual lacked how to replace or back up a governance key in an HSM. It also did not say that `verify --unpaid` needs a gateway's ledger id: under its UETR, a paid return is `not_paid_yet`. That is a wrong answer, so the command now reports such a row as `not_covered` unless it has `--ledger-ids`, like `transfer cancel`.
 
 These were left:
 

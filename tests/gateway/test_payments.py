@@ -5,6 +5,7 @@ import datetime
 import json
 import re
 import subprocess
+import time
 import uuid
 from dataclasses import replace
 from decimal import Decimal
@@ -252,6 +253,29 @@ def test_the_commands_never_report_a_paid_uetr_as_cancelled(network: Network, tm
     assert "may be paid" in run_transfer("status", "--id", "INV-1")[2]
     rows.write_text("creditor_member,amount,currency\n1,1.00,EUR\n")
     assert run_transfer("cancel", rows, "--batch-id", "payroll", "--date", today) == (0, "cancelled", "")
+
+
+def test_a_statement_never_proves_a_paid_uetr_unpaid(network: Network, tmp_path: Path) -> None:
+    def verify_unpaid(*options: object) -> tuple[str, bool]:
+        command = [BINARY, "verify", statement, "--unpaid", rows, "--member", 0, *options]
+        result = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
+        assert result.returncode == 1, result.stderr
+        (row,) = csv.DictReader(result.stdout.splitlines())
+        return row["status"], "may be paid" in result.stderr
+
+    today = str(datetime.datetime.now(datetime.UTC).date())
+    url, paid = network.add_gateway(0, dated_ids_from=today).url, Payment(date=today)
+    assert post_message(url, build_pacs008(paid)) == ["ACSC"]
+    list_received(network, paid.uetr)
+    rows, statement = tmp_path / "rows.csv", tmp_path / "statement.jsonl"
+    # The deadline has passed, so the statement covers the row.
+    rows.write_text(
+        f"id,creditor_member,amount,currency,expires_at_ms\n{paid.uetr},1,1.00,EUR,{int(time.time() * 1000) - 1000}\n"
+    )
+    run_delmora("statement", "--member", 0, "--output", statement, *network.options)
+    assert verify_unpaid(*network.options) == ("not_covered", True)
+    status, has_warning = verify_unpaid("--ledger-ids", *network.options)
+    assert (status.startswith("not_paid"), has_warning) == (True, False)
 
 
 def test_dated_ids_need_no_quota(tmp_path: Path) -> None:

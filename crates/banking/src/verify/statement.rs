@@ -6,7 +6,7 @@ use std::io::Write;
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{Client, Error, PaymentResult, ProofVerifier};
 use delmora_types::api::{EvidenceVerifier, StatementFrame, StatementPart, StatementVerifier};
-use delmora_types::{MemberId, Slot, TransferKey};
+use delmora_types::{Configuration, MemberId, Slot, TransferKey};
 use serde::Serialize;
 use uuid::Uuid;
 
@@ -37,7 +37,7 @@ pub enum PaymentStatus {
     NotPaidInPeriod,
     /// The same for the part of that time since an upgrade, before which there are no statements.
     NotPaidSinceUpgrade,
-    /// It lists none, but lacks a part of that time or belongs to neither party.
+    /// It lists none, but lacks a part of that time or belongs to neither party, or a gateway may have used another id.
     NotCovered,
 }
 
@@ -160,6 +160,19 @@ impl StatementReport {
             }
         }
         Ok(())
+    }
+
+    /// Makes the unpaid rows `NotCovered` whose debtor has a gateway in `configuration`, and returns their
+    /// count. A gateway pays a return or a dated payment under another id than its UETR.
+    pub fn exclude_gateway_rows(&mut self, configuration: &Configuration) -> usize {
+        let mut row_count = 0;
+        for (row, status, _) in &mut self.rows {
+            if status.is_unpaid() && configuration.has_gateway(row.get_key().debtor_member) {
+                *status = PaymentStatus::NotCovered;
+                row_count += 1;
+            }
+        }
+        row_count
     }
 
     /// Returns whether `times` reaches both bounds of the time range that the file states, if any.

@@ -55,6 +55,9 @@ pub struct Arguments {
         conflicts_with = "receipts"
     )]
     unpaid: Option<PathBuf>,
+    /// States that the ids of --unpaid are those that were signed, and no UETRs. A debtor with a gateway needs it.
+    #[arg(long, requires = "unpaid", conflicts_with_all = ["receipts", "replay", "cold_store"])]
+    ledger_ids: bool,
     #[command(flatten)]
     input: InputArguments,
     #[command(flatten)]
@@ -156,7 +159,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 "--unpaid needs exactly one path, a JSON Lines file from `delmora statement` that is not empty"
             );
         };
-        return print_unpaid_report(files, statement, (unpaid, arguments.input));
+        // No gateway derives the ids of a named file.
+        let has_ledger_ids = arguments.ledger_ids || arguments.input.batch_id.is_some();
+        return print_unpaid_report(files, statement, (unpaid, arguments.input), has_ledger_ids);
     }
     for path in &empty_exports {
         print_line!(
@@ -276,18 +281,29 @@ fn print_unpaid_report(
     files: &FileVerifier,
     file: SavedFile,
     unpaid: (PathBuf, InputArguments),
+    has_ledger_ids: bool,
 ) -> Result<()> {
     let path = &file.path.clone();
     let mut report = build_statement_report(files, file, Some(unpaid))?;
     let (description, end) = (describe_statement(path, &report), report.times.end);
     let mut extension = Ok(());
+    let mut configurations = vec![files.verifier.get_configuration()];
     if !files.offline.is_offline() {
         files.confirm_chain(path, &report.boundary_slots)?;
         let network = files.load_network()?;
         extension = run_until_interrupt(report.extend_to_current_slot(network), "interrupted")
             .with_context(|| format!("cannot read the statement from {end} on"));
+        configurations.push(network.get_configuration());
     }
     print_diagnostic!("{description}");
+    let excluded_count: usize = (configurations.iter().filter(|_| !has_ledger_ids))
+        .map(|configuration| report.exclude_gateway_rows(configuration))
+        .sum();
+    if excluded_count > 0 {
+        print_diagnostic!(
+            "{excluded_count} rows may be paid: their debtor's gateway pays a return or a dated payment under another id than its UETR. Use the ids that `delmora gateway check --config` prints, with --ledger-ids"
+        );
+    }
     report.write_csv(std::io::stdout())?;
     if let Err(error) = extension {
         // No repeat can succeed if a row is `paid` or `not_covered`.
