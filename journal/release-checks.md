@@ -40,7 +40,7 @@ These failed on a loaded machine before they passed:
 |---|---|---|
 | KB83 | A statement came 69 s after the last restored block, and the script allows 30 s. It is a known limit | 23 s |
 | `successive_disk_replacements.py`, `retired_during_restoration.py` | Their set-ups, with slots of 12 and 40 ms, timed out at the highest load | Each passed alone |
-| KB25 | Three of six set-ups on 05da8d4b found transfers `unknown` that they expect to be `pending`, beside seven or more cases. The script ignores the submission's answer | A copy that prints it ran 29 times. It failed once, on 42b7e954 beside 14 busy loops, and those transfers had been `overloaded`, so `unknown` was right. The three failures probably had that cause, but their answers were not kept |
+| KB25 | Three of six set-ups on 05da8d4b found transfers `unknown` that they expect to be `pending`, beside seven or more cases. The script ignores the submission's answer | A copy that prints it ran 52 times. It failed once, on 42b7e954 beside 14 busy loops, and those transfers had been `overloaded`, so `unknown` was right. The three failures probably had that cause, but their answers were not kept |
 
 One devnet found its port in use by another run, and one did not start, with its log lost. Not run: KB8, which needs the binaries of 0.1.0 and 0.2.0, and the four load scripts.
 
@@ -101,7 +101,7 @@ Not run: the systemd installation, the simulator's and the model's commands, and
 
 `payments-v4.tar.xz` is a real network of four with a window of 16 slots. Release 0.4.0 created it and paid two rows. Release 0.5.0 switched it, and added an agent, a schedule, a quota, leader regions, two directory entries, two rotations, one retirement and a governance key.
 Member 0 migrated, and paid a batch, a dated id, a pacs.008 and a refused amount, and cancelled an id. An observer followed. With gzip it had 1,058 kB, because the five directories repeat each other beyond gzip's window; xz gives 421 kB.
-With `libfaketime` 400 days ahead, each of its tests has passed. That library makes them about six times slower, and one was stopped after 60 s in a second run.
+An hour later, when the chain needs `delmora resume`, the tests pass on 05da8d4b. With `libfaketime` 400 days ahead, each of its tests has passed. That library makes them about six times slower, and one was stopped after 60 s in a second run.
 
 ## The gateway over TLS, and the package
 
