@@ -7,6 +7,9 @@ usage='usage: run-schedule.sh --hosts HOST:REGION,... --start UNIX_SECONDS --pla
 readonly NFT_TABLE='inet delmora_testbed' PORTS='{ 7000-7009, 8000-8009 }'
 # Validators start and link before the genesis time. Banks connect between it and the load.
 readonly VALIDATOR_SETUP_MS=3000 BANK_SETUP_MS=2000
+# The rest of a longer --setup precedes the genesis time. Validators that start after it count as failed
+# leaders, which suspends central leaders for ten minutes.
+readonly MAX_BANK_SETUP_MS=10000
 # The least time before the load in which a machine can still join a run.
 readonly MIN_SETUP_MS=1000
 readonly STOP_TIMEOUT_MS=1000
@@ -72,6 +75,7 @@ parse_item() {
     fail "$name: invalid scenario or options"
   load_start_ms=$(($2 + setup_s * 1000))
   genesis_ms=$(($(list_plan_values prefilled_ids) > 0 ? load_start_ms - BANK_SETUP_MS : $2 + VALIDATOR_SETUP_MS))
+  ((genesis_ms >= load_start_ms - MAX_BANK_SETUP_MS)) || genesis_ms=$((load_start_ms - MAX_BANK_SETUP_MS))
   drain_end_ms=$((load_start_ms + $(list_plan_values drain_end_ms)))
   end_ms=$((drain_end_ms + audit_s * 1000))
 }
