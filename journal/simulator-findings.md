@@ -81,3 +81,31 @@ A review by a model that did not write the code found these. No invariant covere
 | 80000161 | A checkpoint contradicted the chain | Large networks share ingress results, so a laggard got votes of a later set that its own ingress refuses, and combined them by the earlier set's threshold | `8a9556c` |
 
 On `c26335b`, none of 8,800 further seeds failed, 800 of them with changes.
+
+## The campaign of release 0.5.0
+
+All on `f473403f`, the last change to the core. No seed failed, and no invariant.
+
+| Run | Seeds, or result |
+|---|---|
+| The default sizes | 10,000 from 95200000 |
+| `--changes` | 500 from 95600000 |
+| `--validators 4 --real-crypto` | 100 from 95500000 |
+| `--validators 31` | 100 from 95400000 |
+| `--validators 100` | 18 from 95300000 |
+| `adversary` | 0.756 of the full coin views decide; the bound is 0.667 |
+| `bench healthy --validators 400 --duration-s 3 --even-leaders` | p50 436 ms, p99 595 |
+| `check-targets` | 22 of 163 limits are missed, all of them known |
+| `soak` | **Not completed:** stopped after 15 minutes on a shared machine, and 40,000 slots after 130 s. Only the test of 8,000 slots passed |
+
+Two campaigns from 95000000 and 95100000 were stopped unfinished when the core changed. The models passed all 36 searches; they have not changed since.
+
+These known misses got worse, and their rows were raised. None was bisected.
+
+| Case | Before | Now |
+|---|---|---|
+| `bench-sync`: at the tip, ms. Relays now skip a peer whose last status was beyond the window, which may be the cause | 2,750 | 3,130 |
+| `leader-only-origin` with silent relays and abstainers: settled p99 | 1,625 | 1,718 |
+| `uneven`: p99 | 635 | 667 |
+| `max-faults --uneven`: p99; maximum | 1,048; 1,441 | 1,057; 1,496 |
+| `saturation`: goodput, % of its peak | 88.07 | 86.96 |

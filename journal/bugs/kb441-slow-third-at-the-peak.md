@@ -68,3 +68,10 @@ With one of ten local validators at a fifth of its cores, the maximum was 1,163 
 
 A throttled validator handles about a third of the load: 0.65 s for each block of 7.7 MB at 14% of its cores, where its threads for hashing, the network and execution each ran for 6 to 8% of the time, and waited 11 to 13% for a core.
 Two seconds of full speed in five do not make up for that. So with over `f` slow validators, the goodput needs a replica that is three times cheaper, or votes that need no whole block. With exactly `f` the simulator carries the load, and each onset costs its banks 2 to 5 s.
+
+## A region's return
+
+In the earlier `peak-region-outage`, no slot was slow after the return and the median never rose. The slowest 1 to 2% of two seconds' transfers became final at one instant, which points at an origin that was still behind, and not at relays or leaders.
+With `catching-up` for such origins, relays that skip peers beyond the window, and no requests to a lagging region, the maximum after the return was 1,477 ms instead of 2,112, on other machines. The three were not measured apart.
+
+The seal's "margin" of 100 ms at the peak is not one: that mean includes half a round trip to the leader, and the full batches that are sealed early in the slot. The margin itself is 20 ms.
