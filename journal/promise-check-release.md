@@ -18,27 +18,33 @@ Local runs shared a busy machine and one disk, so no latency here is a benchmark
 | A voting key approves nothing once its validator has a governance key | Changes that all voting keys signed, or one of them beside too few governance keys. The same request with governance keys was executed |
 | A validator that catches up serves only finalized summaries | Requests during each restart, compared with the chain |
 
-Every planted violation was reported: a lost transfer, a second payment, a fork, a receipt of another block and too few durable copies, all five also in the data of the 100 machines; another transfer's receipt, a false `conflict`, an observer's `unknown`, and an `ACSC` without a payment.
+Every planted violation was reported: a lost transfer, a second payment, a fork, a receipt of another block and too few durable copies, all five also in the data of both runs on 100 machines; another transfer's receipt, a false `conflict`, an observer's `unknown`, and an `ACSC` without a payment.
 None was planted for the last three rows.
 
 ## Power loss of 100 machines
 
-Commit c450565b, with 200 banks that sent 16,000 singly signed transfers a second for 55 s, with resends, lookups and conflicts. All validators lost power twice, 22 s apart, which dropped their unsynced writes. Their runtime records were deleted, as by a reboot.
+200 banks sent transfers with resends, lookups and conflicts. All validators lost power, which dropped their unsynced writes. Their runtime records were deleted, as by a reboot. f473403f is the release candidate.
 
-| Check | Result |
-|---|---|
-| Confirmed transfers | All 880,436, each applied once. None was unfinished or expired |
-| Chains | All 100 validators served the same blocks, and none set a signing floor |
-| Copies of the last six shown blocks, before any restart | 100 each, both times; 34 are required |
-| `pending` transfers of the checker | Blocks decided 1,622. The other 22 were excused, because their validator was not live until their deadline |
-| Halts | 12.0 and 15.8 s, so the p99 was 16.2 to 17.2 s |
+| | c450565b | f473403f |
+|---|---|---|
+| Load | 16,000 a second for 55 s, single signatures, permanent ids | 50,000 a second for 45 s, bundles, dated ids |
+| Power losses | Two, 22 s apart | One |
+| Confirmed transfers, each applied once | 880,436 | 2,251,819 |
+| Unfinished or expired | 0 | 0 |
+| Validators that served the same blocks; that set a signing floor | 100; 0 | 100; 0 |
+| Copies of each of the last six shown blocks before any restart, of which 34 are required | 100 | 100 |
+| The checker's `pending` transfers: decided by a block; excused, because their validator was not live until their deadline | 1,622; 22 | 1,587; 14 |
+| Halts | 12.0 and 15.8 s | 16.5 s |
+| The load machines' p99 | 16.2 to 17.2 s | 18.2 to 20.5 s |
+| From the power loss to the median start, with the procedure's delay and its reading of the disk | About 4 s | 9 s |
+| From there to the last start | 6 and 10 s | 6 s |
 
-About 4 s of each halt passed before the median process started. After a boot of all, signing needs an answer from every validator, and one slow machine was 6 and 10 s later. Blocks followed it within 2 s.
+After a boot of all, signing needs an answer from every validator, so the slowest machine decides. Blocks followed it within 2 s.
 
 ## Runs on one machine
 
 Each had two observers and four gateways, which were killed, paused, cut off and emptied every few seconds. Meanwhile validators were killed, stopped, paused, cut off in one or both directions and emptied, `f + 1` were paused, and all were killed at once, in a seeded order that a short run does not complete.
-*Peak* is 100,000 bundled transfers a second for 66 s, with three bursts of 300,000 for 5 s, on four validators. f473403f is the release candidate.
+*Peak* is 100,000 bundled transfers a second for 66 s, with three bursts of 300,000 for 5 s, on four validators. cf15666b adds only changes of a command and of the status page to the candidate.
 
 | Run | Commit | Applied | Gateway answers | Banks' transfers without a result | Violations |
 |---|---|---|---|---|---|
@@ -51,6 +57,7 @@ Each had two observers and four gateways, which were killed, paused, cut off and
 | Peak, deadlines of 4 s, key changes | f473403f | 9,514,988 | 26,599 | 0; 93,003 expired | 0 |
 | Seven validators, key changes | f473403f | 297,269 | 46,520 | 0 | 0 |
 | Caps that refuse, key changes | f473403f | 695,081 | 44,745 | 0 | 0 |
+| Peak, key changes | cf15666b | 9,607,627 | 24,880 | 0 | 0 |
 
 No process exited by itself. At the peak no validator's last process exceeded 1.3 GB. Five further runs had no violation either: a first try, a measurement of restarts, two rehearsals of the power loss, and one whose rotation the tester had signed wrongly. One was aborted for a wrong config of the tester.
 
@@ -83,7 +90,7 @@ The check missed the stall at a key's retirement (KB480), which [the user test](
 | The status page's halt, the record samples, the node's samples, the fuzz targets, the new target cases | Stricter |
 | Python's refused cancellation is `INDETERMINATE`; `overload.rs` tests lagging leaders, and no longer views | These tests were new in this release, and follow rules that were corrected or removed. The first now also checks the reason |
 | `seeds.rs` | It exempted a new event for a few commits, and is as strict again |
-| `known_misses.tsv` | KB450's two rows are gone. **Three new rows,** all of new cases: a flood after a halt (22,097 ms against 14,000), `peak-uneven` (5,728 against 2,000) and a change of the set with slow CPUs (845 against 600). No existing row is worse |
+| `known_misses.tsv` | **Loosened.** Worse: `bench-sync` (2,750 to 3,130 ms), `leader-only-origin` (1,625 to 1,718), `uneven` (635 to 667), `max-faults --uneven` (1,048 to 1,057, and 1,441 to 1,496) and `saturation`'s goodput (88.07 to 86.96%). New, all of new cases: a flood after a halt (21,122 against 14,000), `peak-uneven` (5,728 against 2,000) and a change of the set with slow CPUs (845 against 600). KB450's two former rows are gone, and five are slightly better. No limit changed |
 | The promise Stolen keys | **Narrower:** a rotation leaves the old key valid until its retirement. A revocation is as before |
 | The promise Floods | Stricter: only a flood after a stall is excepted |
 | The rest of `promises.md` | Each promise has its former words. The tables of which test checks what are gone, as is a row that repeated P5 |
