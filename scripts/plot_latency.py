@@ -11,7 +11,7 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 from matplotlib.ticker import NullFormatter, StrMethodFormatter
 
-LATENCY_TICKS_MS = [300, 500, 1000, 2000, 4000]
+LATENCY_TICKS_MS = [300, 500, 1000, 2000, 5000, 10000]
 # Runs whose throughputs round to the same multiple of this had the same load.
 RATE_RESOLUTION = 5000
 

@@ -17,6 +17,7 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats keeps a bank waiting over 10 s | Partly fixed | A penalized origin has less credit | Two causes in the client and two in the core. A chain that has fallen behind still catches up slowly, also with standbys |
 | [KB470](kb470-expired-backlog-starves-new-transfers.md) | After a halt, the proofs of expired transfers starve new ones | Partly fixed | An expired transfer can wait 20 s for a prover | Limits on waiting proofs, a longer timeout and a backoff. Recovery still takes 8 to 18 s |
+| [KB490](../release-0.5.0-measurements.md#the-end-of-a-cut) | The end of a region's outbound cut delays all banks on one machine | Open | | Measured only |
 | [KB451](kb451-change-of-400-validators.md) | 400 validators become slow under faults in a change of the set | Open | | Routing around overloaded validators gained nothing |
 | [KB480](../release-user-test.md#a-retirement-under-load) | A key's retirement verifies pending signatures on the consensus thread | Partly fixed | None measured | Each pooled batch is now verified once. Batches under the retired key were three times as fast, and were not kept |
 | [KB460](../memory.md#the-budgets-with-blocks-of-32-mb) | The memory budgets exceed 4 GiB with blocks of 32 MB | Partly fixed | None measured | Smaller download windows and commit buffers saved 336 of 1,332 MiB |
