@@ -172,5 +172,5 @@ The slow transfers arrive after a cut has ended. A scenario of 14 s with one out
 | 6385a09c, before the overload rules | 1,432, 1,190 | 6,536, 6,620 | 5,630, 5,041 | 264,086, 269,574 |
 | The release | 1,137, 1,338, 1,508 | 14,571, 7,393, 7,559 | 8,766, 5,491, 6,073 | 210,422, 211,412, 264,570 |
 
-"Before" is the first 5 s of arrivals. Every build has the fault, and the release may have made it worse. A fifth of the link proxy's deliveries were late, a third under 0.4.0, so the machine was saturated.
+"Before" is the first 5 s of arrivals. Every build has the fault, and the release may have made it worse. A fifth of the link proxy's deliveries were late, a third under 0.4.0, so the machine was saturated. An idle network of ten validators, left by another benchmark, took half a core in these nine runs.
 The simulator gives 1,374, and so cannot hold an expected failure for it. No remedy was tried.
