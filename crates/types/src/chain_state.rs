@@ -1,6 +1,7 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
 use std::borrow::Cow;
+use std::convert::Infallible;
 use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::{
     Error, ExecutionRecord, ExecutionSummary, FinalizedBlock, Fingerprints, Genesis, Hash, Header,
     HistoryQuery, IdRules, IdentityState, IndexEntry, IndexUpdate, LeaderSchedule, MemberId,
     Outcome, PermanentLog, PermanentRecord, PostDatedTimes, Result, Slot, SlotCommitment,
-    StatementHead, StatementTree, codec,
+    StatementHead, StatementTree, SwitchRules, codec,
 };
 
 /// They precede the parts of a snapshot that protocol version 4 adds. No list is this long.
@@ -515,8 +516,18 @@ impl ChainState {
         prepare: impl FnOnce(IdRules) -> Result<P, E>,
         decide: impl FnOnce(P, &[Vec<Fingerprints>]) -> Decisions,
     ) -> Result<ExecutedBlock, E> {
+        self.apply_block_by_rules((block, hashes), SwitchRules::Scheduled, prepare, decide)
+    }
+
+    fn apply_block_by_rules<P, E>(
+        &self,
+        (block, hashes): (&Block, Option<&BlockHashes>),
+        switch_rules: SwitchRules,
+        prepare: impl FnOnce(IdRules) -> Result<P, E>,
+        decide: impl FnOnce(P, &[Vec<Fingerprints>]) -> Decisions,
+    ) -> Result<ExecutedBlock, E> {
         let mut governance = self.governance.clone();
-        let operations = governance.execute_block(&self.get_link(), block);
+        let operations = governance.execute_block(&self.get_link(), block, switch_rules);
         // The records come first, because the block that holds the upgrade from version 1 runs version 2.
         let rules = match self.get_id_rules() {
             IdRules::Version1 => IdRules::from_configuration(governance.get_latest()),
@@ -534,33 +545,61 @@ impl ChainState {
             (block, hashes),
             (governance, operations),
             decisions,
-            (rules, &fingerprints),
+            (rules, switch_rules, &fingerprints),
         ))
     }
 
-    /// Applies the stored outcomes of `finalized`, and requires its chain hash.
-    pub fn replay_block(&self, finalized: &FinalizedBlock) -> Result<ExecutedBlock> {
-        let FinalizedBlock {
-            block,
-            outcomes,
-            execution,
-            link,
-            ..
-        } = finalized;
+    /// Applies the stored outcomes of `finalized` by `switch_rules`, whatever its chain hash.
+    pub fn repeat_block(
+        &self,
+        finalized: &FinalizedBlock,
+        switch_rules: SwitchRules,
+    ) -> ExecutedBlock {
         let decisions = Decisions {
-            outcomes: outcomes.clone(),
-            extensions: (execution.iter().flat_map(|execution| &execution.extensions))
-                .copied()
-                .collect(),
+            outcomes: finalized.outcomes.clone(),
+            extensions: (finalized
+                .execution
+                .iter()
+                .flat_map(|execution| &execution.extensions))
+            .copied()
+            .collect(),
         };
-        let executed = self.apply_block(block, None, |_| Ok::<_, Error>(()), |(), _| decisions)?;
+        let Ok(executed) = self.apply_block_by_rules(
+            (&finalized.block, None),
+            switch_rules,
+            |_| Ok::<_, Infallible>(()),
+            |(), _| decisions,
+        );
+        executed
+    }
+
+    /// Applies the stored outcomes of `finalized`, and requires its chain hash. A quorum that ran
+    /// release 0.4.0 just before the switch has anchored those of [`SwitchRules::InForce`].
+    pub fn replay_block(&self, finalized: &FinalizedBlock) -> Result<ExecutedBlock> {
+        let link = finalized.link;
+        let executed = self.repeat_block(finalized, SwitchRules::Scheduled);
         let computed = executed.state.get_link();
+        if computed == link {
+            return Ok(executed);
+        }
+        let executed = self.repeat_block(finalized, SwitchRules::InForce);
         ensure!(
-            computed == *link,
+            executed.state.get_link() == link,
             "chain_hash",
             "expected {computed:?}, found {link:?}"
         );
         Ok(executed)
+    }
+
+    /// Returns the first slot of protocol version 4, if a switch from version 3 has been executed.
+    pub fn find_switch_slot(&self) -> Option<Slot> {
+        let first_slot = match &self.identity {
+            Some(identity) => identity.first_slot,
+            None => (self.governance.get_configurations().iter())
+                .find(|configuration| configuration.get_rules().has_permanent_ids())?
+                .get_first_slot(),
+        };
+        (first_slot > Slot(1)).then_some(first_slot)
     }
 
     /// Applies a block to the settlement state, which the first of its `operations` creates. Returns
@@ -595,7 +634,7 @@ impl ChainState {
             outcomes,
             extensions,
         }: Decisions,
-        (rules, fingerprints): (IdRules, &[Vec<Fingerprints>]),
+        (rules, switch_rules, fingerprints): (IdRules, SwitchRules, &[Vec<Fingerprints>]),
     ) -> ExecutedBlock {
         let (parameters, parent) = (self.get_configuration().get_parameters(), self.get_link());
         let latest = governance.get_latest().clone();
@@ -605,10 +644,10 @@ impl ChainState {
         };
         (operations.iter()).for_each(|operation| state.leaders.execute_operation(operation));
         (state.leaders).execute_reports(self.get_configuration(), block);
+        let entering = (state.governance).get_configuration(parent.slot.next() + parameters.window);
         state.leaders.append_block(
-            state
-                .governance
-                .get_configuration(parent.slot.next() + parameters.window),
+            entering,
+            switch_rules.select_version(self.get_configuration().get_rules(), entering.get_rules()),
             block.get_header(),
             self.get_next_start_ms(),
         );

@@ -147,15 +147,21 @@ impl LeaderSchedule {
     }
 
     /// Advances by the next slot, which has `header` and started at `start_ms`. `configuration` is
-    /// that of the slot that enters the window.
-    pub fn append_block(&mut self, configuration: &Configuration, header: &Header, start_ms: u64) {
+    /// that of the slot that enters the window, and `rules` decide whether skipped leaders have failed.
+    pub fn append_block(
+        &mut self,
+        configuration: &Configuration,
+        rules: ProtocolVersion,
+        header: &Header,
+        start_ms: u64,
+    ) {
         assert_eq!(
             header.slot,
             self.finalized.next(),
             "slots must be consecutive"
         );
         let leaders = &self.slots[0].0;
-        let were_skipped = configuration.get_rules().keeps_skipped_leaders()
+        let were_skipped = rules.keeps_skipped_leaders()
             && header.timestamp_ms <= start_ms.saturating_add(FailedLeaders::MAX_SKIP_DELAY_MS)
             && leaders.contains(&header.proposer);
         let is_counted = configuration.get_rules().has_execution_summary()

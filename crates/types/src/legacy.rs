@@ -17,6 +17,31 @@ pub enum ProtocolVersion {
     V4,
 }
 
+/// Selects two rules of version 4 in the slots from the execution of the switch until it is in
+/// force: skipped leaders keep their turns (S6), and a validator can undo a change of its address
+/// (G1). Every other rule is that of the version in force, and so must every new rule be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SwitchRules {
+    /// They apply at once. Validators execute by this.
+    Scheduled,
+    /// They apply once version 4 is in force, as in release 0.4.0. Only stored blocks have this.
+    InForce,
+}
+
+impl SwitchRules {
+    /// Returns the version whose rules apply in a slot of version `in_force`.
+    pub(crate) fn select_version(
+        self,
+        in_force: ProtocolVersion,
+        scheduled: ProtocolVersion,
+    ) -> ProtocolVersion {
+        match self {
+            Self::Scheduled => scheduled,
+            Self::InForce => in_force,
+        }
+    }
+}
+
 impl ProtocolVersion {
     /// Returns the rules of version `number`. A later version than 4 can be scheduled, but this
     /// release signs none of its slots.
@@ -76,6 +101,11 @@ impl ProtocolVersion {
 
     /// Returns whether a leader that was skipped before its slot started keeps its turns (S6).
     pub(crate) fn keeps_skipped_leaders(self) -> bool {
+        self >= Self::V4
+    }
+
+    /// Returns whether a validator can change its address a second time, to undo a wrong one (G1).
+    pub(crate) fn has_address_undo(self) -> bool {
         self >= Self::V4
     }
 

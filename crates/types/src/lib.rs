@@ -97,7 +97,7 @@ pub use identity::{
 pub use identity_state::{IdLimits, IdentityState, MemberIdentity, PermanentLog, PermanentRecord};
 pub use keys::{MemberKey, Signer, ValidatorKeys};
 pub use leaders::{FailedLeaders, LeaderPreference, LeaderSchedule};
-pub use legacy::ProtocolVersion;
+pub use legacy::{ProtocolVersion, SwitchRules};
 pub use marker::{ImportedId, Marker};
 pub use member_info::MemberInfo;
 pub use merkle::Sibling;

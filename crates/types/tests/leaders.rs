@@ -112,8 +112,12 @@ impl Chain {
                 vec![anchor],
             )
             .unwrap();
-            self.schedule
-                .append_block(&self.genesis, manifest.get_header(), 0);
+            self.schedule.append_block(
+                &self.genesis,
+                self.genesis.get_rules(),
+                manifest.get_header(),
+                0,
+            );
             leaders
         };
         (0..slot_count).map(finalize_slot).collect()

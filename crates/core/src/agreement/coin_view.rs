@@ -1,4 +1,4 @@
-//! Rules of a full coin view (C1-C6), which has no timer except after an override. A sampled view shares its coin and timeout.
+//! Rules of a full coin view (C1-C6), which has no timer except after an override or the switch to version 4. A sampled view shares its coin and timeout.
 
 use delmora_types::{Coin, ValidatorIndex, View};
 
@@ -44,11 +44,17 @@ impl Instance {
     }
 
     /// R6.4: returns whether to release the coin share without `q` lock certificates. A proposer
-    /// that forgot its block gets no votes for another, so those may never form.
+    /// that forgot its block gets no votes for another, so those may never form. Nor do they for a
+    /// block whose anchor release 0.4.0 has computed (G9).
     fn poll_override_deadline(&self, context: &Context, outbox: &mut Outbox) -> bool {
-        let is_overridden = (context.overridden_slot)
-            .is_some_and(|slot| self.slot.saturating_sub(context.get_parameters().window) <= slot);
-        let Some(begin_ms) = self.get_view_begin_ms().filter(|_| is_overridden) else {
+        let window = context.get_parameters().window;
+        let is_overridden =
+            (context.overridden_slot).is_some_and(|slot| self.slot.saturating_sub(window) <= slot);
+        // The halt is at most a window after the switch, and its open slots span another.
+        let follows_switch = (context.chain.state.find_switch_slot())
+            .is_some_and(|slot| (slot.saturating_sub(1)..slot + 2 * window).contains(&self.slot));
+        let Some(begin_ms) = (self.get_view_begin_ms()).filter(|_| is_overridden || follows_switch)
+        else {
             return false;
         };
         // The validator may have been unable to sign for most of the view.

@@ -137,6 +137,7 @@ impl Replica {
         {
             self.add_proofs(vec![(proof, governance.get_configurations()[1].clone())]);
         }
+        self.prevent_rollback(&state);
         let context = &mut self.context;
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
         context.set_state(state);
@@ -159,6 +160,17 @@ impl Replica {
         self.advance_window(self.context.chain.get_window_end());
     }
 
+    /// G9: release 0.4.0 computes other chain hashes once the switch to version 4 is executed. It
+    /// cannot decode a reservation, and later releases ignore one of slot 0.
+    fn prevent_rollback(&mut self, state: &ChainState) {
+        if let Some(first_slot) = state.find_switch_slot()
+            && first_slot > state.get_link().slot
+        {
+            let (slot, view) = (Slot(0), View(0));
+            (self.outbox).log_record(first_slot, Record::Reservation { slot, view });
+        }
+    }
+
     /// R11: has the ledger skip to `verified`, after the blocks that it was handed before.
     pub(super) fn install_state(&mut self, verified: VerifiedState) {
         // R6.3 relies on every validator holding the certificate of its finalized slot.
@@ -175,6 +187,7 @@ impl Replica {
         self.sync.gaps.missing_key_list_count += finalized.0 - chain.get_finalized().0;
         self.sync.gaps.installed_slot = finalized;
         self.context.has_all_history = false;
+        self.prevent_rollback(&state);
         self.context.set_state(state);
         self.discard_contradicted_proofs();
         self.apply_membership();

@@ -1,9 +1,8 @@
 //! A network of release 0.4.0 is upgraded under load, switched to protocol version 4 and migrated.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::thread;
 
 use delmora_types::clock::get_unix_time_ms;
@@ -15,6 +14,7 @@ use uuid::Uuid;
 
 use crate::local_network::{Host, LocalNetwork};
 use crate::operators::*;
+use crate::releases::Release;
 use crate::support::*;
 use crate::upgrade_load::{CLIENT_COUNT, Load, MIGRATING_MEMBER, StopGuard};
 
@@ -28,25 +28,8 @@ const REFUSED_EXIT_STATUS: i32 = 1;
 const OLD_PAYMENT_COUNT: usize = 5;
 const POST_DATED_REPORT_TAG: &str = "05";
 
-fn build_previous_command(directory: &Path, arguments: &str) -> Command {
-    let binary = std::env::var_os("DELMORA_PREVIOUS_BINARY")
-        .expect("set DELMORA_PREVIOUS_BINARY to the delmora binary of release 0.4.0");
-    let mut command = Command::new(binary);
-    command.args(arguments.split_whitespace());
-    command.current_dir(directory).stdin(Stdio::null());
-    command
-}
-
-fn run_previous_release(directory: &Path, arguments: &str) {
-    let output = build_previous_command(directory, arguments).output();
-    let output = output.unwrap();
-    assert!(output.status.success(), "{arguments}: {output:?}");
-}
-
 fn spawn_previous_release(host: &Host) -> BackgroundProcess {
-    let log = File::create(host.directory.join("log")).unwrap();
-    let mut command = build_previous_command(&host.directory, "validator --config validator.toml");
-    BackgroundProcess::spawn_command(command.stderr(log))
+    Release::V0_4_0.spawn_validator(host)
 }
 
 fn wait_for_time(time: Timestamp) {
@@ -80,7 +63,7 @@ impl OldPayments {
         let commands = ["references.csv", "batch.csv --batch-id payroll", "uuid.csv"]
             .map(|file| format!("transfer submit {file} --config member.toml"));
         for command in &commands {
-            run_previous_release(directory, &format!("{command} --date {date}"));
+            Release::V0_4_0.run_successfully(directory, &format!("{command} --date {date}"));
         }
         Self { date, commands }
     }
@@ -159,7 +142,7 @@ fn upgrade_validators(
     }
 }
 
-fn wait_for_version_reports(host: &Host, peer_count: usize) {
+pub fn wait_for_version_reports(host: &Host, peer_count: usize) {
     wait_until("the peers report protocol version 4", || {
         let status = fetch_response(&host.api_address, "/v1/status")?;
         (status.matches("\"supported_protocol_version\":4").count() == peer_count).then_some(())
@@ -287,7 +270,7 @@ fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
     for (index, host) in hosts.iter().enumerate() {
         fs::remove_dir_all(host.directory.join("data")).unwrap();
         network.reboot_host(index);
-        run_previous_release(&host.directory, "init --config validator.toml");
+        Release::V0_4_0.run_successfully(&host.directory, "init --config validator.toml");
     }
     let mut validators = Vec::from_iter(hosts.iter().map(spawn_previous_release));
     hosts.iter().for_each(Host::wait_until_ready);

@@ -62,6 +62,21 @@ impl Archive {
         Ok(batch_offsets)
     }
 
+    /// Durably replaces the record of a local slot by another execution of its block.
+    pub fn replace_block(&self, finalized: &FinalizedBlock) -> Result<()> {
+        let number = self.reader.layout.get_segment_number(finalized.link.slot);
+        let segments = &mut self.files.lock().segments;
+        (segments.write_blocks(&self.staging, number, &[finalized], false)).map(drop)
+    }
+
+    /// Durably replaces the state after the last slot.
+    pub fn replace_state(&self, state: &ChainState) -> Result<()> {
+        let (mut files, chain_state) = (self.files.lock(), encode_state(state));
+        self.update_catalog(&mut files.catalog, &chain_state, |_| {})?;
+        files.chain_state = chain_state;
+        Ok(())
+    }
+
     /// Saves the catalog if its gaps or its last cold slot have changed.
     pub(super) fn save_changes(&self, files: &mut Files) -> Result<()> {
         if !self.state.lock().catalog.is_changed {

@@ -47,7 +47,7 @@ impl SegmentWriter {
     /// With `is_newest`, batches are staged in this segment from now on.
     ///
     /// A power loss can leave entries of torn records. They have no effect, because the catalog does
-    /// not count their slots yet.
+    /// not count their slots yet. An entry is replaced only by that of a durable record.
     pub fn write_blocks(
         &mut self,
         staging: &Staging,
@@ -58,6 +58,9 @@ impl SegmentWriter {
         let name = self.layout.format_name(Version::Two, number);
         let (file, stored) = self.open_segment(&name, number)?;
         let (mut table, first_copy) = self.prepare_table(&file, stored)?;
+        let is_replacing =
+            (blocks.iter()).any(|block| table.entries.contains_key(&block.link.slot));
+        let sync_file = || file.sync_data();
         let allocation =
             self.allocate_records(staging, &file, number, blocks, is_newest, &mut table)?;
         let table_bytes = encode_seeded(&table, self.layout.compute_seed(&name));
@@ -74,8 +77,11 @@ impl SegmentWriter {
                 end.end_offset = allocation.records.start_offset;
             }
         })?;
+        if is_replacing {
+            sync_file()?;
+        }
         write_table(first_copy)?;
-        file.sync_data()?;
+        sync_file()?;
         if is_newest {
             self.synced_tables.retain(|other, _| other + 1 >= number);
         }

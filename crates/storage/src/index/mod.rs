@@ -43,7 +43,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use buffer::{EntryBuffer, MemberIdTimes, Memtable};
 use context::Context;
-use delmora_types::{IndexUpdate, Slot, TransferKey};
+use delmora_types::{ChainLink, IndexUpdate, Slot, TransferKey};
 use entry::{Entry, HashKey, KeyHash};
 use history::{FilterPageCache, UploadState};
 pub use history::{HistoryAnswer, HistoryQuery};
@@ -244,6 +244,13 @@ impl DiskIndex {
             manifest.tip.first_logged_slot = Some(slot);
             manifest.add_gaps([]);
         });
+    }
+
+    /// Durably gives the last slot of a newly opened index another link, whose block has the same updates.
+    pub(crate) fn replace_link(&self, link: ChainLink) -> Result<()> {
+        let mut maintenance = self.lock_maintenance();
+        maintenance.change_manifest(|manifest| manifest.tip.link = link);
+        maintenance.save_manifest()
     }
 
     /// Returns the last slot of the memtable whose flush is due.

@@ -11,6 +11,7 @@ mod reader;
 mod shared;
 mod stager;
 mod statements;
+mod switch_repair;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -77,10 +78,14 @@ impl Ledger {
         let root = data_directory.get_root();
         let (archive, state) =
             Archive::open(root, genesis, options.slots_per_segment, cold_store.clone())?;
-        let (archive, state) = (Arc::new(archive), Arc::new(state));
+        let (archive, index) = (
+            Arc::new(archive),
+            open_index(data_directory, genesis, options.index, cold_store)?,
+        );
+        let state = switch_repair::repair_state(root, genesis, (&archive, &index), state)?;
         let shared = Arc::new(Shared {
             statements: StatementIndex::new(root, archive.clone(), state.clone()),
-            index: open_index(data_directory, genesis, options.index, cold_store)?,
+            index,
             log: PermanentLogStore::open(
                 root,
                 state.get_permanent_log(),

@@ -85,6 +85,12 @@ impl StatementIndex {
         Ok(false)
     }
 
+    /// Returns the latest stored state that is not after `slot`, unless it is much older.
+    pub fn find_state_through(&self, genesis: &Genesis, slot: Slot) -> Result<Option<ChainState>> {
+        let start = self.find_rebuild_start(genesis, self.get_period(slot.next()))?;
+        Ok(start.map(|(_, state)| state))
+    }
+
     /// Returns `period` or a slightly earlier one, with the state before it.
     fn find_rebuild_start(
         &self,

@@ -23,6 +23,7 @@ mod samples;
 mod simulated;
 mod staging;
 mod statements;
+mod switch_repair;
 mod sync_sites;
 mod tarball;
 mod upgrade;

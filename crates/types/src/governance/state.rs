@@ -278,6 +278,7 @@ impl Governance {
                 ..*link
             },
             block,
+            crate::SwitchRules::Scheduled,
         );
         self.set_evidence(
             link.slot,

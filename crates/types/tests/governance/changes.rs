@@ -247,7 +247,7 @@ fn append_and_check_leaders(chain: &mut Chain, batches: Vec<Batch>) -> bool {
     let start_ms = chain.ledger.state.get_next_start_ms();
     let finalized = chain.append_block(batches);
     let (genesis, header) = (&chain.network.genesis, finalized.block.get_header());
-    expected_leaders.append_block(genesis, header, start_ms);
+    expected_leaders.append_block(genesis, genesis.get_rules(), header, start_ms);
 
     let mut snapshot = borsh::to_vec(&chain.ledger.state.to_snapshot()).unwrap();
     let leader_bytes = borsh::to_vec(chain.ledger.state.get_leaders()).unwrap();

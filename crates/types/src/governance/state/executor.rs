@@ -12,7 +12,7 @@ use crate::governance::{
 };
 use crate::{
     Configuration, ConfigurationContents, Error, MemberId, MemberInfo, ProtocolVersion, PublicKey,
-    Result, Signature, Slot, ValidatorIndex,
+    Result, Signature, Slot, SwitchRules, ValidatorIndex,
 };
 
 /// Each costs a multi-exponentiation. Later ones are skipped, and their dealers send them again.
@@ -42,6 +42,7 @@ pub(super) struct Executor<'a> {
     timestamp_ms: u64,
     /// The version in force in `slot`. Until a later one is, releases that lack it execute the same blocks.
     protocol_version: u32,
+    switch_rules: SwitchRules,
     state: GovernanceSnapshot,
     contents: ConfigurationContents,
     reveal_count: usize,
@@ -54,7 +55,7 @@ impl<'a> Executor<'a> {
         parent: &'a Governance,
         slot: Slot,
         timestamp_ms: u64,
-        protocol_version: u32,
+        (protocol_version, switch_rules): (u32, SwitchRules),
     ) -> Self {
         let (state, contents) = (
             GovernanceSnapshot::clone(&parent.state),
@@ -65,6 +66,7 @@ impl<'a> Executor<'a> {
             slot,
             timestamp_ms,
             protocol_version,
+            switch_rules,
             state,
             contents,
             reveal_count: 0,
@@ -261,9 +263,12 @@ impl<'a> Executor<'a> {
             );
             let interval = ValidatorAction::MOVE_INTERVAL_SLOTS;
             let charged_slot = self.state.move_slots.get(&sender).copied();
-            // From version 4 on, a second change can undo a wrong one. Its validity starts after
-            // the first, so no earlier record can be replayed.
-            let (record_slot, next_slot) = match self.contents.get_rules().has_permanent_ids() {
+            let rules = self.switch_rules.select_version(
+                ProtocolVersion::from_number(self.protocol_version),
+                self.contents.get_rules(),
+            );
+            // A second change's validity starts after the first, so no earlier record can be replayed.
+            let (record_slot, next_slot) = match rules.has_address_undo() {
                 true => (first_slot, charged_slot.map(Slot::next)),
                 false => (slot, charged_slot.map(|slot| slot + interval)),
             };

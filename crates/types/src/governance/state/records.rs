@@ -4,7 +4,7 @@ use super::Governance;
 use super::executor::Executor;
 use crate::governance::{Change, GovernanceRecord, Operation};
 use crate::memoization::memoize_result;
-use crate::{Batch, Block, ChainLink, Result, Slot};
+use crate::{Batch, Block, ChainLink, Result, Slot, SwitchRules};
 
 impl Governance {
     /// See [`crate::ChainState::check_change`].
@@ -31,7 +31,7 @@ impl Governance {
 
     fn create_executor(&self, slot: Slot, start_ms: u64) -> Executor<'_> {
         let version = self.get_configuration(slot).get_protocol_version();
-        Executor::new(self, slot, start_ms, version)
+        Executor::new(self, slot, start_ms, (version, SwitchRules::Scheduled))
     }
 
     /// Refuses the changes that are wrong, although execution accepts them in some protocol version.
@@ -43,10 +43,18 @@ impl Governance {
     }
 
     /// Executes the records of `block`, which follows `parent`, and returns their operations that change no configuration.
-    pub(crate) fn execute_block(&mut self, parent: &ChainLink, block: &Block) -> Vec<Operation> {
+    pub(crate) fn execute_block(
+        &mut self,
+        parent: &ChainLink,
+        block: &Block,
+        switch_rules: SwitchRules,
+    ) -> Vec<Operation> {
         let slot = parent.slot.next();
         // A configuration is removed in its last slot, so this comes first.
-        let version = self.get_configuration(slot).get_protocol_version();
+        let rules = (
+            self.get_configuration(slot).get_protocol_version(),
+            switch_rules,
+        );
         if self
             .state
             .scheduled
@@ -64,7 +72,7 @@ impl Governance {
             return Vec::new();
         }
         let execute_records = || {
-            let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, version);
+            let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, rules);
             for record in records.flat_map(GovernanceRecord::decode) {
                 // G2: a record that fails is skipped.
                 let _ = executor.execute_record(record);
@@ -74,7 +82,7 @@ impl Governance {
                 executor.finish_slot(),
             )
         };
-        let input = (self.clone(), slot, version);
+        let input = (self.clone(), slot, rules);
         let (state_operations, governance) =
             memoize_result(block.get_block_hash(), &input, execute_records);
         if let Some(governance) = governance {
