@@ -3,9 +3,7 @@
 use axum::http::StatusCode;
 use delmora_types::api::RecordRequest;
 use delmora_types::governance::{Change, Governance, GovernanceRecord, Operation};
-use delmora_types::{
-    ChainState, Configuration, Error, MemberId, MemberInfo, PublicKey, Signature, ValidatorIndex,
-};
+use delmora_types::{ChainState, Configuration, Error, Signature, ValidatorIndex};
 
 use crate::HealthReporter;
 use crate::error::ApiError;
@@ -101,55 +99,24 @@ fn check_version_support(
     Ok(())
 }
 
-/// What a thief signed with a suspended member's key would be valid again without a new key.
-fn check_key_replacement(
-    latest: &Configuration,
-    change: &Change,
-    id: MemberId,
-) -> Result<(), ApiError> {
-    let Some(member) = latest.find_member(id) else {
-        return Ok(());
-    };
-    let new_key = change
-        .operations
-        .iter()
-        .rev()
-        .find_map(|operation| match operation {
-            Operation::SetMemberKey {
-                id: owner,
-                public_key,
-            } if *owner == id => Some(public_key),
-            _ => None,
-        });
-    if new_key.is_some_and(|key| !member.has_key(*key)) {
-        return Ok(());
-    }
-    let reason = format!(
-        "member {id} can be resumed only with a new key; add --set-member-key to this change"
-    );
-    Err(convert_error(Error::reject_field("operations", reason)))
-}
-
-/// Fails if any member has had `public_key`, unless member `id` still has it: a revoked key may be stolen.
-fn check_unused_key(
+/// See [`Change::check_member_keys`]. Without every proof, a revoked key would look new.
+fn check_member_keys(
     state: &State,
     governance: &Governance,
-    id: MemberId,
-    public_key: &PublicKey,
+    change: &Change,
 ) -> Result<(), ApiError> {
-    let has_key = |member: &MemberInfo| member.public_key == *public_key;
-    let proofs = state.reader.list_configuration_proofs(0, usize::MAX);
-    let configurations = governance.get_configurations().iter();
-    let mut members = (state.genesis.get_members().iter())
-        .chain(proofs.iter().flat_map(|proof| &proof.amendment.members))
-        .chain(configurations.flat_map(|configuration| configuration.get_members()));
-    if governance.get_latest().find_member(id).is_some_and(has_key) || !members.any(has_key) {
-        return Ok(());
+    let (configurations, mut proofs) = (governance.get_configurations(), Vec::new());
+    if change.assigns_member_key() {
+        let expected_count = configurations[0].get_number() as usize;
+        proofs = state.reader.list_configuration_proofs(0, expected_count);
+        if proofs.len() < expected_count {
+            return Err(ApiError::service_unavailable(format!(
+                "this validator lacks the proof of configuration {}, so it cannot tell whether a key was revoked",
+                proofs.len() + 1
+            )));
+        }
     }
-    let reason = format!(
-        "member {id} needs a new key, since a member has or had {public_key}; run `delmora keygen member` with a new --key-file"
-    );
-    Err(convert_error(Error::reject_field("operations", reason)))
+    (change.check_member_keys(&state.genesis, &proofs, configurations)).map_err(convert_error)
 }
 
 /// Checks what execution does not, because it depends on the release.
@@ -159,13 +126,8 @@ fn check_limits(
     record: &GovernanceRecord,
 ) -> Result<(), ApiError> {
     if let GovernanceRecord::Change { change, .. } = record {
+        check_member_keys(state, tip.get_governance(), change)?;
         for operation in &change.operations {
-            if let Some((id, public_key)) = operation.get_member_key() {
-                check_unused_key(state, tip.get_governance(), id, &public_key)?;
-            }
-            if let Operation::ResumeMember { id } = *operation {
-                check_key_replacement(tip.get_governance().get_latest(), change, id)?;
-            }
             if let Operation::SetProtocolVersion {
                 protocol_version, ..
             } = *operation

@@ -91,6 +91,11 @@ pub fn register_governance_key(
     validator_key: &SecretKey,
     create_key_file: impl FnOnce() -> delmora_types::Result<SigningKey>,
 ) -> Result<PublicKey> {
+    let own_entry = exchange.get_path(GOVERNANCE_KEYS, validator_key.get_public_key());
+    if own_entry.exists() {
+        let reason = "it lists the key of --validator-key-file as a governance key; pass the validator's voting key";
+        return Err(Error::reject_file(&own_entry, reason));
+    }
     exchange.prepare_secret_path(key_path)?;
     let key = create_key_file()?;
     let governance_key = key.get_public_key();

@@ -5,6 +5,7 @@ mod change;
 mod dealing;
 mod history;
 mod leader_report;
+mod member_keys;
 mod participant;
 mod post_dated_times;
 mod record;

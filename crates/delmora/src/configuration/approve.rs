@@ -33,11 +33,12 @@ pub struct Arguments {
     offline: OfflineArguments,
 }
 
-/// Verifies and prints the proposal at `path`, and returns it with the latest proved configuration.
+/// Verifies and prints the proposal at `path`, and returns it with the latest proved configuration
+/// and the result of checking its member keys against every known proof.
 pub(super) fn print_proposal(
     path: &Path,
     offline: &OfflineArguments,
-) -> Result<(Proposal, Configuration)> {
+) -> Result<(Proposal, Configuration, Result<()>)> {
     let verifier = offline.load_verifier()?;
     let proposal = Proposal::load(path, verifier.get_genesis().get_network_id())?;
     (verifier.add_proofs(&proposal.configuration_proofs))
@@ -45,7 +46,7 @@ pub(super) fn print_proposal(
     let network = (!offline.is_offline()).then(|| offline.network.load_network());
     let baseline = match network.transpose() {
         Ok(Some(mut network)) => {
-            network.verifier = verifier;
+            network.verifier = verifier.clone();
             fetch_baseline(&network)
         }
         result => {
@@ -56,12 +57,19 @@ pub(super) fn print_proposal(
         }
     };
     print_line!("{}", describe_change(&proposal, &baseline));
-    Ok((proposal, baseline.get_configuration().clone()))
+    let configuration = baseline.get_configuration();
+    let (genesis, proofs) = (verifier.get_genesis(), verifier.list_proofs(0));
+    let key_check = (proposal.change)
+        .check_member_keys(genesis, &proofs, std::slice::from_ref(configuration))
+        .context("this change is unsafe, or has been executed already");
+    Ok((proposal, configuration.clone(), key_check))
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let secret_key = delmora_client::load_signing_key(&arguments.key_file)?;
-    let (proposal, configuration) = print_proposal(&arguments.proposal, &arguments.offline)?;
+    let (proposal, configuration, key_check) =
+        print_proposal(&arguments.proposal, &arguments.offline)?;
+    key_check.context("nothing was signed")?;
     let index = configuration
         .get_approver(secret_key.get_public_key())
         .context("--key-file (a scheduled or later set or governance key needs --config)")?

@@ -33,7 +33,10 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(path) = arguments.proposal {
-        return print_proposal(&path, &arguments.offline).map(drop);
+        if let (.., Err(error)) = print_proposal(&path, &arguments.offline)? {
+            delmora_types::print_diagnostic!("warning: {error:#}");
+        }
+        return Ok(());
     }
     let network = arguments.offline.network.load_current_network()?;
     let fetch_status = async {

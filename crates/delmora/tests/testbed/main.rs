@@ -22,6 +22,7 @@ mod payments;
 mod procedures;
 mod releases;
 mod resume;
+mod revoked_keys;
 mod settlement;
 mod standard_streams;
 mod state_sync;

@@ -1,7 +1,11 @@
 //! A member's two keys during a planned change.
 
+use std::collections::BTreeSet;
+
 use delmora_types::governance::*;
 use delmora_types::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::chain::Chain;
 use crate::common::*;
@@ -212,5 +216,67 @@ fn the_encodings_of_an_overlap_are_pinned() {
             .get_hash()
             .to_string(),
         "2a69e5b67b307391ebb6033c966dfa49390ff1ea6b35030ccab8260bac6a3c36"
+    );
+}
+
+/// Version 3 has no list of revoked keys, and no version relates a change's operations to each other.
+#[test]
+fn no_accepted_change_restores_a_revoked_key_or_resumes_a_member_with_an_earlier_one() {
+    let list_keys = |configuration: &Configuration, id| {
+        BTreeSet::from_iter(configuration.find_member(id).unwrap().iter_keys())
+    };
+    let (mut accepted_count, mut resumption_count) = (0, 0);
+    for seed in 0..60 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut chain = Chain::with_version(3 + seed as u32 % 2);
+        let genesis = chain.network.genesis.clone();
+        let mut keys = Vec::from_iter(genesis.get_members().iter().map(|info| info.public_key));
+        let (mut configurations, mut revoked) =
+            (vec![Configuration::clone(&genesis)], BTreeSet::new());
+        for _ in 0..40 {
+            keys.push(SecretKey::from_seed(random.random()).get_public_key());
+            let operations = Vec::from_iter((0..random.random_range(1..4)).map(|_| {
+                let id = MemberId(random.random_range(0..2));
+                let index = random.random_range(0..2 * keys.len());
+                let public_key = keys[index.min(keys.len() - 1)];
+                match random.random_range(0..5) {
+                    0 => Operation::SuspendMember { id },
+                    1 => Operation::ResumeMember { id },
+                    2 => Operation::RotateMemberKey { id, public_key },
+                    _ => Operation::SetMemberKey { id, public_key },
+                }
+            }));
+            let record = chain.approve_change(operations);
+            let GovernanceRecord::Change { change, .. } = &record else {
+                unreachable!()
+            };
+            if (change.check_member_keys(&genesis, &[], &configurations)).is_err()
+                || chain.ledger.state.check_record(&record).is_err()
+            {
+                continue;
+            }
+            let before = chain.get_governance().get_latest().clone();
+            chain.append_block(vec![record.to_batch()]);
+            let after = chain.get_governance().get_latest().clone();
+            for id in [MemberId(0), MemberId(1)] {
+                let (old_keys, new_keys) = (list_keys(&before, id), list_keys(&after, id));
+                revoked.extend(old_keys.difference(&new_keys).copied());
+                if change.operations.contains(&Operation::ResumeMember { id }) {
+                    assert!(old_keys.is_disjoint(&new_keys), "seed {seed}: {change:?}");
+                    resumption_count += 1;
+                }
+            }
+            let mut valid_keys = after.get_members().iter().flat_map(MemberInfo::iter_keys);
+            assert!(
+                valid_keys.all(|key| !revoked.contains(&key)),
+                "seed {seed}: {change:?}"
+            );
+            configurations.push(after);
+            accepted_count += 1;
+        }
+    }
+    assert!(
+        accepted_count > 300 && resumption_count > 10,
+        "{accepted_count}, {resumption_count}"
     );
 }
