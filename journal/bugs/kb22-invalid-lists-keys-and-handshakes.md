@@ -22,3 +22,20 @@ Rechecked after KB167, which finds issuers by signature. The client's chain show
 `openssl verify -crl_check_all` also refuses that client, since it finds no valid list of the issuer. The test now asserts that.
 
 Cost: a readable member key needs `chmod`. Withdrawing an entry of an unlisted issuer or of a removed partition needs a restart. A flood from many addresses still gets one turn for each.
+
+## After release 0.5.0
+
+Release 0.5.0 made the file strict, and applied it whole or not at all. So the first part returned: a model tester appended a truncated list to one that revoked a client, and the client was served 8 s later.
+
+A strict file is needed to *withdraw* a revocation, not to add one. An invalid file now adds the entries of every list in it that a listed authority has signed, unless that list is older than the one in force.
+That covers a truncated neighbor in PEM or DER, a list that was appended to its predecessor, a partitioned or delta list, and another authority's missing list.
+
+| Rejected | Why |
+|---|---|
+| Replacing an authority's list by its valid one in an invalid file | The truncated list may be that authority's newer one, so the valid one could withdraw a revocation |
+| Refusing every client while the file is invalid, or past `nextUpdate` | A copy that is not atomic, or one late publication, would stop all payments at all validators |
+
+- **Tests.** `a_signed_list_revokes_whatever_else_its_file_holds` and `a_missing_list_of_one_authority_delays_no_revocation_by_another`.
+  The case "has two lists" of `an_invalid_file_stops_the_start_and_leaves_the_previous_lists_in_force` required that a client whom the second list revokes is served. That list now names a third client.
+- **Cost.** One scan of an invalid file when it changes.
+- **Limit.** A revocation that is only in unreadable bytes is unknown. A start knows only the file, so it accepts an older list.

@@ -127,6 +127,7 @@ impl ClientTrust {
 
     /// Returns `self` if its files are unchanged. An invalid file keeps its previous content, and
     /// the other one applies: an authority can always be removed, and serves nobody without a list.
+    /// The signed lists of an invalid file still revoke.
     pub fn reload(self: &Arc<Self>, config: &TlsConfig) -> Arc<Self> {
         let files = read_client_files(config);
         if files == self.files {
@@ -142,7 +143,12 @@ impl ClientTrust {
             previous.revocations.as_deref(),
         )
         .map_err(|cause| error.get_or_insert(cause))
-        .unwrap_or_else(|_| previous.revocations.clone());
+        .unwrap_or_else(|_| {
+            let content = (files.1.as_ref()).and_then(|file| file.content.as_deref().ok());
+            let lists = previous.revocations.as_ref()?;
+            let merged = lists.merge_signed_lists(content.unwrap_or_default(), &authorities);
+            Some(Arc::new(merged))
+        });
         Arc::new(Self {
             files,
             verifier: Arc::new(ClientVerifier {

@@ -72,7 +72,7 @@ pub(crate) async fn monitor_certificates(
         };
         metrics.tls_reload_failing.set((!errors.is_empty()).into());
         for error in errors {
-            log.log_warning(format!("{error}; the previous content stays in force"));
+            log.log_warning(format!("{error}; the previous content stays in force, with any further revocations that are readable"));
         }
     }
 }

@@ -1,26 +1,50 @@
 //! The lists of `client_crl_file`: exactly one complete list for each listed authority.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use delmora_types::pem::{is_section, split_first_part};
+use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::{PemObject, SectionKind};
 use webpki::{CertRevocationList, OwnedCertRevocationList};
 use x509_parser::num_bigint::BigUint;
+use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
 use x509_parser::parse_x509_crl;
+use x509_parser::revocation_list::CertificateRevocationList;
+use x509_parser::x509::ReasonCode;
 
 use super::authorities::{Authorities, Issuer};
 use super::certificate::AnyError;
 
+const DER_SEQUENCE_TAG: u8 = 0x30;
+
+#[derive(Clone, PartialEq)]
 struct List {
-    der: Vec<u8>,
-    entries: CertRevocationList<'static>,
+    revoked_serials: HashSet<Vec<u8>>,
     /// Its `thisUpdate`, in Unix seconds, and its number.
     version: (i64, Option<BigUint>),
 }
 
+impl List {
+    fn new(parsed: &CertificateRevocationList<'_>) -> Self {
+        // From the first entry that names an issuer on, an indirect list is about other authorities.
+        let own_entries = parsed.iter_revoked_certificates().take_while(|entry| {
+            (entry.extensions().iter()).all(|extension| extension.oid != OID_X509_EXT_ISSUER)
+        });
+        let revoked = own_entries
+            .filter(|entry| !matches!(entry.reason_code(), Some((_, ReasonCode::RemoveFromCRL))));
+        Self {
+            revoked_serials: revoked.map(|entry| entry.raw_serial().to_vec()).collect(),
+            version: (
+                parsed.last_update().timestamp(),
+                parsed.crl_number().cloned(),
+            ),
+        }
+    }
+}
+
 /// Lists by the key that signed them. The signature selects a list, because the two keys of a
 /// rollover can have one name.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Revocations(HashMap<Issuer, List>);
 
 impl Revocations {
@@ -33,7 +57,7 @@ impl Revocations {
         let (mut revocations, mut number) = (Self::default(), 1);
         while !content.is_empty() {
             let added = take_list(&mut content).and_then(|der| {
-                (der.map(|der| revocations.add_list(der, authorities, previous))).transpose()
+                (der.map(|der| revocations.add_list(&der, authorities, previous))).transpose()
             });
             let added = added.map_err(|cause| format!("list {number}: {cause}"))?;
             number += usize::from(added.is_some());
@@ -50,54 +74,79 @@ impl Revocations {
 
     fn add_list(
         &mut self,
-        der: Vec<u8>,
+        der: &[u8],
         authorities: &Authorities,
         previous: Option<&Self>,
     ) -> Result<(), AnyError> {
-        let (_, parsed) = parse_x509_crl(&der)?;
+        let (_, parsed) = parse_x509_crl(der)?;
         let name = parsed.issuer().to_string();
-        let entries = parse_complete_list(&der).map_err(|cause| format!("\"{name}\" {cause}"))?;
-        let signer = (authorities.listed.iter())
-            .map(|authority| &authority.issuer)
-            .filter(|issuer| issuer.has_name(parsed.issuer().as_raw()))
-            .find(|issuer| {
-                issuer.has_signed(parsed.tbs_cert_list.as_ref(), &parsed.signature_value.data)
-            })
+        check_complete_list(der).map_err(|cause| format!("\"{name}\" {cause}"))?;
+        let signer = find_signer(&parsed, authorities)
             .ok_or_else(|| format!("no key of \"{name}\" in client_ca_file has signed it"))?;
-        let version = (
-            parsed.last_update().timestamp(),
-            parsed.crl_number().cloned(),
-        );
+        let list = List::new(&parsed);
         let current = previous.and_then(|previous| previous.0.get(signer));
-        if current.is_some_and(|list| list.version > version) {
+        if current.is_some_and(|current| current.version > list.version) {
             return Err(format!("it is older than the list of \"{name}\" in force").into());
         }
-        if self.0.get(signer).is_some_and(|list| list.der != der) {
+        if self.0.get(signer).is_some_and(|other| *other != list) {
             return Err(format!("\"{name}\" has two lists; keep its latest complete one").into());
         }
-        let list = List {
-            der,
-            entries,
-            version,
-        };
         self.0.insert(signer.clone(), list);
         Ok(())
+    }
+
+    /// Returns these lists with the revocations of an invalid file: those of every list in `content`
+    /// that its authority has signed, unless it is older than the one in force. None is withdrawn.
+    pub fn merge_signed_lists(&self, content: &[u8], authorities: &Authorities) -> Self {
+        let (mut decoded, mut rest) = (Vec::new(), content);
+        while !rest.is_empty() {
+            let part;
+            (part, rest) = split_first_part(rest);
+            decoded.extend(CertificateRevocationListDer::from_pem_slice(part));
+        }
+        // A list in DER can follow a truncated one at any offset.
+        let candidates = (0..content.len())
+            .map(|offset| &content[offset..])
+            .chain(decoded.iter().map(|der| &der[..]))
+            .filter(|der| der.first() == Some(&DER_SEQUENCE_TAG));
+        let mut merged = self.clone();
+        for (_, parsed) in candidates.flat_map(parse_x509_crl) {
+            let list = List::new(&parsed);
+            if let Some(signer) = find_signer(&parsed, authorities)
+                && let Some(target) = merged.0.get_mut(signer)
+                && self.0[signer].version <= list.version
+            {
+                target.revoked_serials.extend(list.revoked_serials);
+                target.version = list.version.max(target.version.clone());
+            }
+        }
+        merged
     }
 
     /// Requires that the list of `issuer` exists, and has no entry for `serial`.
     pub fn check_serial(&self, issuer: &Issuer, serial: &[u8]) -> Result<(), webpki::Error> {
         let list = (self.0.get(issuer)).ok_or(webpki::Error::UnknownRevocationStatus)?;
-        match list.entries.find_serial(serial)? {
-            Some(_) => Err(webpki::Error::CertRevoked),
-            None => Ok(()),
+        match list.revoked_serials.contains(serial) {
+            true => Err(webpki::Error::CertRevoked),
+            false => Ok(()),
         }
     }
 }
 
+fn find_signer<'a>(
+    list: &CertificateRevocationList<'_>,
+    authorities: &'a Authorities,
+) -> Option<&'a Issuer> {
+    (authorities.listed.iter())
+        .map(|authority| &authority.issuer)
+        .filter(|issuer| issuer.has_name(list.issuer().as_raw()))
+        .find(|issuer| issuer.has_signed(list.tbs_cert_list.as_ref(), &list.signature_value.data))
+}
+
 /// The error is a predicate for the issuer's name.
-fn parse_complete_list(der: &[u8]) -> Result<CertRevocationList<'static>, String> {
+fn check_complete_list(der: &[u8]) -> Result<(), String> {
     let kind = match OwnedCertRevocationList::from_der(der).map(CertRevocationList::from) {
-        Ok(list) if list.issuing_distribution_point().is_none() => return Ok(list),
+        Ok(list) if list.issuing_distribution_point().is_none() => return Ok(()),
         Ok(_) => "a partitioned list, which has an issuing distribution point",
         Err(webpki::Error::UnsupportedDeltaCrl) => "a delta list",
         Err(webpki::Error::UnsupportedIndirectCrl) => "an indirect list",

@@ -1,4 +1,4 @@
-//! `client_crl_file` has one complete list for each listed authority, or none of it applies.
+//! `client_crl_file` has one complete list for each listed authority, or it can only add revocations.
 
 use std::time::SystemTime;
 
@@ -86,8 +86,9 @@ async fn an_invalid_file_stops_the_start_and_leaves_the_previous_lists_in_force(
         ("of version 2, with a CRL number", |authority, _| {
             sign_with_openssl(authority, "")
         }),
-        ("has two lists", |authority, valid| {
-            authority.sign_list(&[], None) + &authority.sign_list(&[valid], None)
+        ("has two lists", |authority, _| {
+            let other = authority.issue_credential(&[]);
+            authority.sign_list(&[], None) + &authority.sign_list(&[&other], None)
         }),
         ("list 2: it is a certificate", |authority, _| {
             authority.sign_list(&[], None) + &authority.create_intermediate().1.pem
@@ -141,4 +142,49 @@ async fn an_older_list_withdraws_no_revocation() {
     server.install_lists(&[authority.sign_list_at(SystemTime::now() - YEAR / 2, &[], None)]);
     server.wait_for_reload_failures(1).await;
     assert!(!server.is_served(&revoked).await);
+}
+
+/// KB22.
+#[tokio::test]
+async fn a_signed_list_revokes_whatever_else_its_file_holds() {
+    /// The second argument is a list in PEM that revokes the third.
+    type BuildFile = fn(&Authority, String, &Credential) -> Vec<u8>;
+    let cases: [BuildFile; 8] = [
+        |_, list, _| [&list[..], &list[..100]].concat().into(),
+        |_, list, _| [&list[..100], &list[..]].concat().into(),
+        |_, list, _| [&convert_to_der(&list)[..100], &convert_to_der(&list)].concat(),
+        |_, list, _| [&convert_to_der(&list)[..100], list.as_bytes()].concat(),
+        |_, list, _| (Authority::new().sign_list(&[], None) + &list).into(),
+        |authority, list, _| (authority.sign_list(&[], None) + &list).into(),
+        |authority, list, _| (authority.issuer.pem() + &list).into(),
+        |authority, _, revoked| authority.sign_list(&[revoked], Some("1")).into(),
+    ];
+    let checks = cases
+        .into_iter()
+        .enumerate()
+        .map(async |(index, build_file)| {
+            let authority = Authority::new();
+            let [earlier, revoked, valid] = [(); 3].map(|()| authority.issue_credential(&[]));
+            authority.revoke_credentials(&[&earlier]);
+            let server = Server::start(&authority).await;
+            let list = authority.sign_list(&[&revoked], None);
+            install_file(&authority, &[&build_file(&authority, list, &revoked)]);
+            server.wait_for_reload_failures(1).await;
+            assert!(!server.is_served(&revoked).await, "case {index}");
+            assert!(!server.is_served(&earlier).await, "case {index}");
+            assert!(server.is_served(&valid).await, "case {index}");
+        });
+    futures_util::future::join_all(checks).await;
+}
+
+/// KB22.
+#[tokio::test]
+async fn a_missing_list_of_one_authority_delays_no_revocation_by_another() {
+    let (authority, other) = (Authority::new(), Authority::new());
+    let [revoked, valid] = [(); 2].map(|()| authority.issue_credential(&[]));
+    let server = Server::start(&authority).await;
+    server.install_authorities(&[&authority, &other]);
+    authority.revoke_credentials(&[&revoked]);
+    server.wait_until_served(&revoked, false).await;
+    assert!(server.is_served(&valid).await);
 }
