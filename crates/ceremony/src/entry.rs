@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use borsh::BorshSerialize;
-use delmora_types::file::{FormatVersion, load_json};
+use delmora_types::file::{FormatVersion, check_secret_mode, load_json};
 use delmora_types::{MemberId, PublicKey, SecretKey, validate_participants};
 use serde::{Deserialize, Serialize};
 
@@ -33,9 +33,11 @@ impl CeremonyKey {
         }
     }
 
-    /// Reads a file created by [`crate::register_validator`].
+    /// Reads a file created by [`crate::register_validator`], unless every user may read it.
     pub fn load(path: &Path) -> Result<Self> {
-        Ok(load_json(path)?)
+        let key = load_json(path)?;
+        check_secret_mode(path)?;
+        Ok(key)
     }
 
     pub(crate) fn build_entry(&self) -> Result<ValidatorEntry> {

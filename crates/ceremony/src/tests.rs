@@ -224,7 +224,13 @@ fn stored_ceremony_files_yield_their_genesis_and_keys() {
     let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples");
     for sample in samples.read_dir().unwrap() {
         let (sample, output) = (sample.unwrap().path(), tempfile::tempdir().unwrap());
-        let key = CeremonyKey::load(&sample.join("ceremony-key-0.json")).unwrap();
+        // A checkout does not keep the sample's mode.
+        let copy_key_file = |name| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, fs::read(sample.join(name)).unwrap()).unwrap();
+            file
+        };
+        let key = CeremonyKey::load(copy_key_file("ceremony-key-0.json").path()).unwrap();
         let exchange = Exchange::new(sample.join("exchange"));
         let genesis = finish_ceremony(&exchange, Some(&key), output.path()).unwrap();
         for name in ["genesis.json", "validator-key.json"] {
@@ -233,16 +239,22 @@ fn stored_ceremony_files_yield_their_genesis_and_keys() {
                 load_json::<Value>(&sample.join(name)).unwrap()
             );
         }
-        // A checkout does not keep the sample's mode.
-        let member_file = tempfile::NamedTempFile::new().unwrap();
-        let content = std::fs::read(sample.join("member-key.json")).unwrap();
-        std::fs::write(&member_file, content).unwrap();
-        let member = MemberKey::load(&member_file).unwrap();
+        let member = MemberKey::load(copy_key_file("member-key.json")).unwrap();
         assert_eq!(
             genesis.get_members()[0].public_key,
             member.secret_key.get_public_key()
         );
     }
+}
+
+/// KB605.
+#[test]
+fn a_ceremony_key_that_every_user_can_read_is_refused() {
+    let ceremony = Ceremony::register_participants(1);
+    let path = ceremony.directory.path().join("0/ceremony-key.json");
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    let message = CeremonyKey::load(&path).err().unwrap().to_string();
+    assert!(message.contains("expected 0600"), "{message}");
 }
 
 #[test]
