@@ -247,6 +247,30 @@ fn damaged_lost_or_misplaced_file_is_never_served_and_is_rebuilt() {
     }
 }
 
+/// KB672.
+#[test]
+fn a_read_of_a_period_state_has_any_damage_that_it_meets_repaired() {
+    for has_cold_store in [false, true] {
+        let machine = build_machine(1, has_cold_store);
+        let ledger = machine.fill_ledger(LAST_SLOT);
+        let (disk, path) = match &machine.cold_disk {
+            Some(disk) => (disk, get_file_name(41)),
+            None => (&machine.disk, get_file_path(41)),
+        };
+        let (content, mut failure_count) = (read_file(disk, &path), 0);
+        let read_link =
+            || (ledger.get_reader().read_period_state(Slot(41))).map(|state| state.get_link());
+        for offset in (0..content.len()).step_by(content.len() / 20) {
+            write_file(disk, &path, &content);
+            invert_byte(disk, &path, offset as _);
+            failure_count += usize::from(read_link().is_err());
+            run_tasks(&ledger, 2);
+            assert_eq!(read_link().unwrap(), CHAIN.get_block(48).link, "{offset}");
+        }
+        assert!(failure_count > 5, "{failure_count}");
+    }
+}
+
 #[test]
 fn damaged_body_is_never_served_and_its_repaired_block_is_found() {
     let machine = build_machine(1, false);
