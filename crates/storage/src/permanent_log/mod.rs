@@ -182,6 +182,8 @@ impl PermanentLogStore {
         let mut running = self.rebuild.lock();
         let contents = self.contents.lock();
         let (gap, previous_file) = (contents.find_gap(), contents.unlinked_files.last().copied());
+        // An append or a state sync advances the log before the caller sees its slots.
+        let has_later_records = contents.log.last_slot > *slots.end();
         drop(contents);
         running.take_if(|rebuild| {
             gap.is_none_or(|gap| {
@@ -195,8 +197,11 @@ impl PermanentLogStore {
         let rebuild =
             running.get_or_insert_with(|| Rebuild::new(previous_file.as_ref(), *slots.start()));
         for _ in 0..REBUILD_STEP_SLOT_COUNT {
-            let is_at_end =
-                rebuild.log.record_count == gap.last_number || !slots.contains(&rebuild.next_slot);
+            let is_filled = rebuild.log.record_count == gap.last_number;
+            let is_at_end = is_filled || !slots.contains(&rebuild.next_slot);
+            if is_at_end && !is_filled && has_later_records {
+                return Ok(false);
+            }
             if is_at_end || rebuild.byte_count >= self.min_file_bytes {
                 let is_foreign = is_at_end && rebuild.log.head != gap.last_hash;
                 let rebuild = running.take().expect("a rebuild is running");
@@ -375,5 +380,46 @@ impl PermanentLogStore {
         names
             .iter()
             .try_for_each(|name| self.directory.remove_file(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::{IndexEntry, MemberId, TransferKey};
+
+    use super::*;
+    use crate::MemoryFileSystem;
+
+    /// KB607.
+    #[test]
+    fn a_rebuild_step_with_the_slots_from_before_a_state_sync_discards_no_file() {
+        let read_updates = |slot: Slot| {
+            let key = TransferKey {
+                debtor_member: MemberId(0),
+                id: [slot.0 as u8; 16],
+            };
+            let entry = IndexEntry {
+                slot,
+                fingerprint: [1; 16],
+                retain_until_ms: IndexEntry::PERMANENT,
+            };
+            Ok(vec![IndexUpdate { key, entry }])
+        };
+        let root = MemoryFileSystem::new(1).get_root();
+        let store = PermanentLogStore::open(&root, PermanentLog::EMPTY, 1 << 20).unwrap();
+        let mut log = PermanentLog::EMPTY;
+        for slot in (1..=6).map(Slot) {
+            let record = PermanentRecord::new(log, slot, &read_updates(slot).unwrap()).unwrap();
+            log = record.compute_log();
+            if slot <= Slot(3) {
+                store.append_record(record, log);
+            }
+        }
+        store.flush_records(Slot(3)).unwrap();
+        store.skip_to(log);
+        (store.run_rebuild_step(Slot(1)..=Slot(3), &read_updates)).unwrap();
+        assert_eq!(store.find_gap().unwrap().first_number, 4);
+        (store.run_rebuild_step(Slot(1)..=Slot(6), &read_updates)).unwrap();
+        assert!(store.find_gap().is_none());
     }
 }
