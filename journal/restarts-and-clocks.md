@@ -14,7 +14,7 @@ The rules that replace them are R6 and S8 of `docs/protocol.md`. This entry has 
 | When it is written | Only by a process that signs, before its messages leave | At each start: a second restore of the same snapshot would match it. The model's `record-only-when-signing` is that fork |
 | A WAL behind it | Lost state, and the floor must exceed it | Only "no evidence": the record is a proof that costs nothing |
 | A WAL beyond it | Counts if the record's process advanced it. A process writes its tag before its first fsync | Any WAL beyond it: after a run of 0.4.0, which keeps no record, a snapshot from that run would pass |
-| Another `data_dir` | No evidence either way | Lost state: a sample that a test extracts twice is no rollback |
+| Another `data_dir` | The record counts at any path ([KB602](bugs/kb602-runtime-record-at-another-path.md)) | No evidence either way, as in release 0.5.0: snapshots at another path forked the chain |
 | `init` | Writes a record, and refuses if one shows a signature | Trusting a WAL that has never signed: an image taken just after `init` would repeat KB32 |
 
 A record is one `pwrite` to each file for each fsync with a signature, on the consensus thread.

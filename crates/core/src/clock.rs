@@ -6,7 +6,7 @@
 use delmora_types::ValidatorIndex;
 
 use crate::validator_table::ValidatorTable;
-use crate::{Committee, Now, Setup, Unsynchronized, timing};
+use crate::{Committee, Now, RuntimeRecord, Setup, Unsynchronized, timing};
 
 /// A peer's local clock minus the own monotonic clock.
 #[derive(Clone, Copy)]
@@ -53,12 +53,20 @@ fn is_step(offset_ms: i64, previous_offset_ms: i64) -> bool {
 impl ClusterClock {
     /// The runtime record carries the synchronization over a restart of the process.
     pub fn new(setup: &Setup, now: Now) -> Self {
-        let offset_ms = (setup.runtime_record)
-            .and_then(|record| record.clock_offset_ms)
+        Self {
+            start_uptime_ms: setup.config.start_uptime_ms,
+            ..Self::from_record(now, setup.runtime_record)
+        }
+    }
+
+    fn from_record(now: Now, record: Option<RuntimeRecord>) -> Self {
+        let offset_ms = (record.and_then(|record| record.clock_offset_ms))
             .unwrap_or(get_offset_ms(now.wall_ms, now.monotonic_ms));
-        let mut clock = Self::from_offset(now, offset_ms, setup.runtime_record.is_some());
-        clock.start_uptime_ms = setup.config.start_uptime_ms;
-        clock
+        let step_ms = record.map_or(0, |record| record.backward_step_ms);
+        Self {
+            highest_offset_ms: offset_ms.saturating_add_unsigned(step_ms),
+            ..Self::from_offset(now, offset_ms, record.is_some())
+        }
     }
 
     fn from_offset(now: Now, offset_ms: i64, is_synchronized: bool) -> Self {
@@ -147,9 +155,14 @@ impl ClusterClock {
             .filter(|step_ms| *step_ms > timing::MAX_DRIFT_STEP_MS)
     }
 
-    /// See [`crate::RuntimeRecord::clock_offset_ms`].
+    /// See [`RuntimeRecord::clock_offset_ms`].
     pub fn get_accepted_offset_ms(&self) -> i64 {
         self.accepted_offset_ms
+    }
+
+    /// See [`RuntimeRecord::backward_step_ms`].
+    pub fn get_backward_step_ms(&self) -> u64 {
+        self.highest_offset_ms.abs_diff(self.accepted_offset_ms)
     }
 
     /// Returns the offset of the cluster's time, for timers. It may be wrong until the synchronization.

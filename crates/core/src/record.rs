@@ -122,6 +122,10 @@ pub struct RuntimeRecord {
     pub process_tag: u32,
     /// The accepted time minus the monotonic clock. `None` accepts the wall clock at the next start.
     pub clock_offset_ms: Option<i64>,
+    /// How far backward steps have lowered `clock_offset_ms`, so that their correction needs no
+    /// confirmation. The encoding omits it, because release 0.5.0 reads that.
+    #[borsh(skip)]
+    pub backward_step_ms: u64,
 }
 
 impl RuntimeRecord {
@@ -133,6 +137,7 @@ impl RuntimeRecord {
         },
         process_tag: 0,
         clock_offset_ms: None,
+        backward_step_ms: 0,
     };
 
     /// Returns whether a WAL at `position` is current. If another process has advanced it, that
@@ -147,6 +152,7 @@ impl RuntimeRecord {
         const MAX_JITTER_MS: u64 = 100;
         let offsets_ms = self.clock_offset_ms.zip(other.clock_offset_ms);
         self.position == other.position
+            && self.backward_step_ms.abs_diff(other.backward_step_ms) <= MAX_JITTER_MS
             && offsets_ms
                 .is_some_and(|(own_ms, other_ms)| own_ms.abs_diff(other_ms) <= MAX_JITTER_MS)
     }

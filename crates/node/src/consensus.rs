@@ -37,7 +37,6 @@ const MAX_WAIT_MS: u64 = 1_000;
 /// The destinations of the core's output.
 pub(crate) struct Sinks {
     pub runtime_records: RuntimeRecordFiles,
-    pub data_directory_hash: Hash,
     pub network: delmora_network::Handle,
     pub wal: WalWriter,
     pub jobs: JobPool,
@@ -232,7 +231,7 @@ impl ConsensusLoop {
             actions,
         } = output;
         if let Some(record) = runtime_record {
-            (self.sinks.runtime_records).write_record(self.sinks.data_directory_hash, record);
+            self.sinks.runtime_records.write_record(record);
         }
         let mut outgoing = Vec::new();
         for action in actions {
@@ -352,6 +351,7 @@ impl ConsensusLoop {
             return;
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
+        self.sinks.runtime_records.restore_deleted_files();
         let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
         self.replica.handle_input(now, report);
         let report = Input::DiskFailureReported(is_disk_failing(&self.state));

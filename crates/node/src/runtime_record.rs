@@ -18,20 +18,32 @@ const UNIT_DIRECTORY: &str = "/run/delmora";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const FORMAT_VERSION: u8 = 1;
 
-/// The content of a file. One write to one page replaces it, so a kill cannot tear it.
+/// The start of a file, which release 0.5.0 reads and writes too. One write to one page replaces
+/// it and its [`Extension`], so a kill cannot tear them.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredRecord {
     format_version: u8,
     boot_id_hash: Hash,
-    /// A record says nothing of the WAL in another directory.
+    /// Release 0.5.0 ignores the record of another path.
     data_directory_hash: Hash,
     record: RuntimeRecord,
+}
+
+/// Follows the [`StoredRecord`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Extension {
+    /// Release 0.5.0 replaces the record, and leaves an outdated extension behind it.
+    record_hash: Hash,
+    backward_step_ms: u64,
 }
 
 /// The files of one validator key, in every usable directory.
 pub(crate) struct RuntimeRecordFiles {
     files: Vec<(PathBuf, File)>,
     boot_id_hash: Hash,
+    data_directory_hash: Hash,
+    /// The record that was last written, or else the latest one at the start.
+    latest: Option<RuntimeRecord>,
 }
 
 fn get_user_id() -> u32 {
@@ -70,65 +82,82 @@ fn open_verified_file(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::openat(&directory, name, flags, Mode::RUSR | Mode::WUSR)?.into())
 }
 
-/// Identifies a data directory by its absolute path.
-pub(crate) fn hash_data_directory(path: &Path) -> Hash {
-    let path = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
-    Hash::compute(&[path.as_os_str().as_bytes()])
+/// Returns the record in `file`, if it is of this boot.
+fn read_record(file: &File, boot_id_hash: Hash) -> Option<RuntimeRecord> {
+    let mut bytes = [0; 256];
+    let byte_count = file.read_at(&mut bytes, 0).ok()?;
+    let mut rest = &bytes[..byte_count];
+    let stored = StoredRecord::deserialize_reader(&mut rest).ok()?;
+    let record_hash = Hash::compute(&[&bytes[..byte_count - rest.len()]]);
+    let extension = (Extension::deserialize_reader(&mut rest).ok())
+        .filter(|extension| extension.record_hash == record_hash);
+    (stored.format_version == FORMAT_VERSION && stored.boot_id_hash == boot_id_hash).then(|| {
+        RuntimeRecord {
+            backward_step_ms: extension.map_or(0, |extension| extension.backward_step_ms),
+            ..stored.record
+        }
+    })
+}
+
+fn is_file_at_path(file: &File, path: &Path) -> bool {
+    let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    (file.metadata().map(get_id).ok()) == (path.symlink_metadata().map(get_id).ok())
 }
 
 impl RuntimeRecordFiles {
     /// A validator runs without a record, so an unusable path is only logged.
-    pub fn open(paths: Vec<PathBuf>) -> Self {
-        let files = paths.into_iter().filter_map(|path| match open_verified_file(&path) {
+    pub fn open(paths: Vec<PathBuf>, data_directory: &Path) -> Self {
+        let files = Vec::from_iter(paths.into_iter().filter_map(|path| match open_verified_file(&path) {
             Ok(file) => Some((path, file)),
             Err(error) => {
                 tracing::warn!(path = %path.display(), %error, "cannot keep the runtime record here; without one, a restart counts as a reboot");
                 None
             }
-        });
+        }));
+        // A boot also empties every tmpfs.
+        let boot_id_hash = Hash::compute(&[&fs::read(BOOT_ID_PATH).unwrap_or_default()]);
+        let records = (files.iter()).filter_map(|(_, file)| read_record(file, boot_id_hash));
+        let path = fs::canonicalize(data_directory).unwrap_or_else(|_| data_directory.to_owned());
         Self {
-            files: files.collect(),
-            // A boot also empties every tmpfs.
-            boot_id_hash: Hash::compute(&[&fs::read(BOOT_ID_PATH).unwrap_or_default()]),
+            latest: records.max_by_key(|record| record.position),
+            files,
+            boot_id_hash,
+            data_directory_hash: Hash::compute(&[path.as_os_str().as_bytes()]),
         }
     }
 
-    /// Iterates over the records of this boot.
-    fn iter_records(&self) -> impl Iterator<Item = (&Path, StoredRecord)> {
-        self.files.iter().filter_map(|(path, file)| {
-            let mut bytes = [0; 256];
-            let byte_count = file.read_at(&mut bytes, 0).ok()?;
-            let stored = StoredRecord::deserialize_reader(&mut &bytes[..byte_count]).ok()?;
-            (stored.format_version == FORMAT_VERSION && stored.boot_id_hash == self.boot_id_hash)
-                .then_some((path.as_path(), stored))
-        })
-    }
-
-    /// Returns the latest record, if it is about the WAL of that data directory.
-    pub fn read_record(&self, data_directory_hash: Hash) -> Option<RuntimeRecord> {
-        let (_, latest) = (self.iter_records()).max_by_key(|(_, stored)| stored.record.position)?;
-        (latest.data_directory_hash == data_directory_hash).then_some(latest.record)
+    /// Returns the latest record of the key. Its position identifies a WAL at any path.
+    pub fn get_record(&self) -> Option<RuntimeRecord> {
+        self.latest
     }
 
     /// Returns a file which shows that the key has signed.
     pub fn find_signing_record(&self) -> Option<&Path> {
         let initial = RuntimeRecord::FIRST_START.position;
-        (self.iter_records())
-            .find_map(|(path, stored)| (stored.record.position > initial).then_some(path))
+        let (path, _) = self.files.iter().find(|(_, file)| {
+            read_record(file, self.boot_id_hash).is_some_and(|record| record.position > initial)
+        })?;
+        Some(path)
     }
 
     /// Replaces the record. A file that cannot be written is emptied.
     ///
     /// # Panics
     /// If that fails too: the stale record would confirm a stale WAL.
-    pub fn write_record(&mut self, data_directory_hash: Hash, record: RuntimeRecord) {
+    pub fn write_record(&mut self, record: RuntimeRecord) {
+        self.latest = Some(record);
         let stored = StoredRecord {
             format_version: FORMAT_VERSION,
             boot_id_hash: self.boot_id_hash,
-            data_directory_hash,
+            data_directory_hash: self.data_directory_hash,
             record,
         };
-        let bytes = borsh::to_vec(&stored).expect("a record is encodable");
+        let mut bytes = borsh::to_vec(&stored).expect("a record is encodable");
+        let extension = Extension {
+            record_hash: Hash::compute(&[&bytes]),
+            backward_step_ms: record.backward_step_ms,
+        };
+        (extension.serialize(&mut bytes)).expect("an extension is encodable");
         self.files.retain(|(path, file)| {
             let Err(error) = file.write_all_at(&bytes, 0) else {
                 return true;
@@ -137,6 +166,23 @@ impl RuntimeRecordFiles {
             file.set_len(0).expect("a file on a tmpfs can be emptied");
             false
         });
+    }
+
+    /// Writes the record again to each path whose file was deleted or replaced, as by a cleanup of `/dev/shm`.
+    pub fn restore_deleted_files(&mut self) {
+        let mut is_restored = false;
+        for (path, file) in &mut self.files {
+            // After a failure the next call tries again.
+            if !is_file_at_path(file, path)
+                && let Ok(new_file) = open_verified_file(path)
+            {
+                tracing::warn!(path = %path.display(), "the runtime record was deleted; writing it again");
+                (*file, is_restored) = (new_file, true);
+            }
+        }
+        if let Some(record) = self.latest.filter(|_| is_restored) {
+            self.write_record(record);
+        }
     }
 }
 
@@ -149,8 +195,6 @@ mod tests {
 
     use super::*;
 
-    const DATA_DIRECTORY: Hash = Hash([1; 32]);
-
     fn build_record(wal_sequence: u64) -> RuntimeRecord {
         RuntimeRecord {
             position: Position {
@@ -159,45 +203,77 @@ mod tests {
             },
             process_tag: 2,
             clock_offset_ms: Some(3),
+            backward_step_ms: 4,
         }
     }
 
-    #[test]
-    fn the_latest_record_counts_for_its_boot_and_data_directory() {
-        let root = tempfile::tempdir_in("/dev/shm").unwrap();
-        let paths = ["unit/record", "manual/record"].map(|name| root.path().join(name));
-        let mut files = RuntimeRecordFiles::open(paths.to_vec());
-        assert_eq!(files.read_record(DATA_DIRECTORY), None);
-        files.write_record(DATA_DIRECTORY, RuntimeRecord::FIRST_START);
-        assert_eq!(files.find_signing_record(), None);
-        RuntimeRecordFiles::open(paths[1..].to_vec()).write_record(DATA_DIRECTORY, build_record(5));
-
-        let mut files = RuntimeRecordFiles::open(paths.to_vec());
-        assert_eq!(files.read_record(DATA_DIRECTORY), Some(build_record(5)));
-        assert_eq!(files.find_signing_record(), Some(paths[1].as_path()));
-        assert_eq!(files.read_record(Hash([2; 32])), None);
-        files.boot_id_hash = Hash([3; 32]);
-        assert_eq!(files.read_record(DATA_DIRECTORY), None);
+    fn open_files(paths: &[PathBuf]) -> RuntimeRecordFiles {
+        RuntimeRecordFiles::open(paths.to_vec(), "/data".as_ref())
     }
 
-    /// The next release reads it after an upgrade without a reboot.
-    #[test]
-    fn a_record_of_release_0_5_0_is_read() {
-        let root = tempfile::tempdir_in("/dev/shm").unwrap();
-        let path = root.path().join("unit/record");
-        let files = RuntimeRecordFiles::open(vec![path.clone()]);
+    fn encode_as_release_0_5_0(files: &RuntimeRecordFiles, wal_sequence: u64) -> Vec<u8> {
         let fields: [&[u8]; 8] = [
             &[1],
             &files.boot_id_hash.0,
-            &DATA_DIRECTORY.0,
+            &Hash::compute(&[b"/data"]).0,
             &0u64.to_be_bytes(),
-            &5u64.to_le_bytes(),
+            &wal_sequence.to_le_bytes(),
             &2u32.to_le_bytes(),
             &[1],
             &3i64.to_le_bytes(),
         ];
-        fs::write(path, fields.concat()).unwrap();
-        assert_eq!(files.read_record(DATA_DIRECTORY), Some(build_record(5)));
+        fields.concat()
+    }
+
+    #[test]
+    fn the_latest_record_counts_for_its_boot_and_any_data_directory() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let paths = ["unit/record", "manual/record"].map(|name| root.path().join(name));
+        let mut files = open_files(&paths);
+        assert_eq!(files.get_record(), None);
+        files.write_record(RuntimeRecord::FIRST_START);
+        assert_eq!(files.find_signing_record(), None);
+        open_files(&paths[1..]).write_record(build_record(5));
+
+        let files = RuntimeRecordFiles::open(paths.to_vec(), "/other".as_ref());
+        assert_eq!(files.get_record(), Some(build_record(5)));
+        assert_eq!(files.find_signing_record(), Some(paths[1].as_path()));
+        assert_eq!(read_record(&files.files[1].1, Hash([3; 32])), None);
+    }
+
+    /// A rollback and an upgrade without a reboot keep the record.
+    #[test]
+    fn release_0_5_0_reads_and_replaces_the_record() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let paths = [root.path().join("unit/record")];
+        let mut files = open_files(&paths);
+        files.write_record(build_record(5));
+        let content = fs::read(&paths[0]).unwrap();
+        assert!(content.starts_with(&encode_as_release_0_5_0(&files, 5)));
+
+        let expected = RuntimeRecord {
+            backward_step_ms: 0,
+            ..build_record(6)
+        };
+        let (file, content) = (&files.files[0].1, encode_as_release_0_5_0(&files, 6));
+        file.write_all_at(&content, 0).unwrap();
+        assert_eq!(open_files(&paths).get_record(), Some(expected));
+        file.set_len(content.len() as u64).unwrap();
+        assert_eq!(open_files(&paths).get_record(), Some(expected));
+    }
+
+    /// KB608. A process that has not signed restores the record of its predecessor.
+    #[test]
+    fn a_deleted_record_is_written_again() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let paths = [root.path().join("unit/record")];
+        open_files(&paths).write_record(build_record(5));
+        let mut files = open_files(&paths);
+        fs::remove_dir_all(root.path().join("unit")).unwrap();
+        files.restore_deleted_files();
+        assert_eq!(open_files(&paths).get_record(), Some(build_record(5)));
+        files.write_record(build_record(6));
+        assert_eq!(open_files(&paths).get_record(), Some(build_record(6)));
     }
 
     #[test]

@@ -26,7 +26,7 @@ use crate::memory::list_memory_budgets;
 use crate::metrics::build_registry;
 use crate::operator_request::serve_operator_requests;
 use crate::repair::start_repair;
-use crate::runtime_record::{RuntimeRecordFiles, hash_data_directory, list_runtime_record_paths};
+use crate::runtime_record::{RuntimeRecordFiles, list_runtime_record_paths};
 use crate::scheduler::{CoreTask, create_scheduler};
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::{Threads, get_api_thread_count, get_core_count};
@@ -64,9 +64,8 @@ impl Validator {
             &keys.get_public_key(),
         )?;
         mark_copied_wal(&directory)?;
-        let runtime_records = open_runtime_records(&setup);
-        let data_directory_hash = hash_data_directory(directory.get_path());
-        setup.runtime_record = runtime_records.read_record(data_directory_hash);
+        let runtime_records = open_runtime_records(&setup, config);
+        setup.runtime_record = runtime_records.get_record();
         let server = Server::bind(&config.api).await?;
 
         let options = LedgerOptions {
@@ -148,7 +147,6 @@ impl Validator {
 
         let sinks = Sinks {
             runtime_records,
-            data_directory_hash,
             network: network.get_handle(),
             wal: WalWriter::start(
                 &mut threads,
@@ -230,25 +228,26 @@ impl Validator {
 pub fn initialize_data_directory(config: &Config) -> Result<(), Error> {
     let (setup, keys) = load_setup(config)?;
     let network_id = setup.genesis.get_network_id();
-    let mut runtime_records = open_runtime_records(&setup);
-    let is_empty = std::fs::read_dir(&config.data_dir).map_or(true, |entries| entries.count() == 0);
-    if let Some(path) = runtime_records.find_signing_record().filter(|_| is_empty) {
+    if let Some(path) = open_runtime_records(&setup, config).find_signing_record() {
         return Err(Error::KeyHasSigned(path.to_owned()));
     }
     let directory = DataDirectory::create(&config.data_dir, &network_id, &keys.get_public_key())?;
     mark_copied_wal(&directory)?;
     log_first_start(&directory).map_err(Error::FirstStart)?;
-    let data_directory_hash = hash_data_directory(directory.get_path());
-    runtime_records.write_record(data_directory_hash, RuntimeRecord::FIRST_START);
+    // The directory's path can be resolved only now.
+    open_runtime_records(&setup, config).write_record(RuntimeRecord::FIRST_START);
     Ok(())
 }
 
-fn open_runtime_records(setup: &Setup) -> RuntimeRecordFiles {
+fn open_runtime_records(setup: &Setup, config: &Config) -> RuntimeRecordFiles {
     let (network_id, key) = (
         setup.genesis.get_network_id(),
         setup.secret_key.get_public_key(),
     );
-    RuntimeRecordFiles::open(list_runtime_record_paths(&network_id, &key))
+    RuntimeRecordFiles::open(
+        list_runtime_record_paths(&network_id, &key),
+        &config.data_dir,
+    )
 }
 
 fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {

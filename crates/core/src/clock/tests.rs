@@ -58,6 +58,23 @@ fn a_backward_step_and_its_reversal_apply_at_once() {
     }
 }
 
+/// KB606.
+#[test]
+fn a_backward_step_can_be_reversed_after_restarts() {
+    let mut clock = create_clock();
+    for monotonic_ms in [1_000, 2_000] {
+        read_offset_ms(&mut clock, monotonic_ms, HOUR_MS / 2);
+        let record = RuntimeRecord {
+            clock_offset_ms: Some(clock.get_accepted_offset_ms()),
+            backward_step_ms: clock.get_backward_step_ms(),
+            ..RuntimeRecord::FIRST_START
+        };
+        clock = ClusterClock::from_record(clock.now, Some(record));
+    }
+    assert_eq!(read_offset_ms(&mut clock, 3_000, 2 * HOUR_MS), HOUR_MS / 2);
+    assert_eq!(read_offset_ms(&mut clock, 4_000, HOUR_MS), HOUR_MS);
+}
+
 #[test]
 fn a_drift_of_500_ppm_is_followed_for_ten_years() {
     let mut clock = create_clock();

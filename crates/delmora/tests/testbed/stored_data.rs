@@ -1,5 +1,8 @@
 //! Validators, observers, gateways and commands open the files that releases wrote.
 
+#[path = "../../../node/tests/runtime/sample_lock.rs"]
+mod sample_lock;
+
 use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
@@ -29,6 +32,7 @@ struct SampleNetwork {
     /// For gateways and observers.
     spare_addresses: [String; 2],
     directory: TempDir,
+    _sample_lock: fs::File,
 }
 
 fn fetch_json(address: &str, method_and_path: &str, body: &str) -> Option<Value> {
@@ -70,8 +74,9 @@ fn extract_sample(sample: &str) -> TempDir {
 
 impl SampleNetwork {
     fn start(sample: &str) -> Self {
-        let (directory, first_port) = (extract_sample(sample), find_free_ports());
+        let directory = extract_sample(sample);
         let path = directory.path();
+        let (sample_lock, first_port) = (sample_lock::lock_sample(path), find_free_ports());
         let [peer_addresses, api_addresses] = [[0, 1, 2, 3], [4, 5, 6, 7]]
             .map(|offsets| offsets.map(|offset| format!("127.0.0.1:{}", first_port + offset)));
         let start_validator = |index: u16| {
@@ -93,6 +98,7 @@ impl SampleNetwork {
             api_addresses,
             spare_addresses: [8, 9].map(|offset| format!("127.0.0.1:{}", first_port + offset)),
             directory,
+            _sample_lock: sample_lock,
         };
         network.resume_until_served("/v1/blocks/1");
         network

@@ -39,6 +39,7 @@ pub struct Cluster {
     validators: [Option<RunningValidator>; VALIDATOR_COUNT],
     has_started: [bool; VALIDATOR_COUNT],
     http: reqwest::Client,
+    pub sample_lock: Option<fs::File>,
 }
 
 /// Returns a free port on a random loopback address, which no other test will take.
@@ -99,6 +100,7 @@ impl Cluster {
             validators: Default::default(),
             has_started: Default::default(),
             http,
+            sample_lock: None,
         }
     }
 

@@ -2,6 +2,8 @@
 
 mod cluster;
 mod recovery;
+mod rollbacks;
+mod sample_lock;
 mod samples;
 mod signatures;
 mod startup;

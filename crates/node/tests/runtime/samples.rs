@@ -9,6 +9,7 @@ use delmora_types::Transfer;
 
 use crate::cluster::{Cluster, VALIDATOR_COUNT};
 use crate::recovery::stage_in_halt;
+use crate::sample_lock::lock_sample;
 
 const TRANSFERS_FILE: &str = "transfers.json";
 
@@ -41,6 +42,7 @@ async fn check_sample(cluster: &mut Cluster) {
 fn load_sample(name: &str) -> Cluster {
     let mut cluster = Cluster::new();
     tarball::extract_sample(name, cluster.directory.path());
+    cluster.sample_lock = Some(lock_sample(cluster.directory.path()));
     // The addresses in the sample's genesis are not reserved for this test.
     let configs = cluster.configs.iter().enumerate();
     let addresses: Vec<_> = configs

@@ -222,6 +222,7 @@ impl SigningGuard {
             position: durable.or(self.verified_position)?,
             process_tag: self.process_tag,
             clock_offset_ms: Some(context.clock.get_accepted_offset_ms()),
+            backward_step_ms: context.clock.get_backward_step_ms(),
         })
     }
 }
