@@ -26,7 +26,7 @@ from iso_messages import (
     parse_document,
     post_message,
 )
-from network import BINARY, ROOT, Network, fetch_body, read_feed, run_delmora, send_request, start_network
+from network import BINARY, ROOT, Network, fetch_body, read_feed, run_delmora, send_request, start_network, wait_until
 
 JSON_TYPE = {"Content-Type": "application/json"}
 
@@ -213,7 +213,7 @@ def test_a_gateway_that_disagrees_gives_no_status_and_is_not_ready(network: Netw
     reference = f"<OrgnlTxRef><IntrBkSttlmDt>{paid.date}</IntrBkSttlmDt></OrgnlTxRef>"
     request = build_pacs028(f"<OrgnlUETR>{paid.uetr}</OrgnlUETR>{reference}")
     assert post_message(dated.url, request) == ["PDNG NARR"]
-    assert dated.is_ready()
+    wait_until(dated.is_ready, "the gateway is ready")
     assert post_message(network.gateways[0].url, build_pacs008(paid, Payment(date=today))) == ["ACSC"] * 2
     assert post_message(dated.url, request) == ["PDNG NARR"]
     assert not dated.is_ready()
@@ -278,11 +278,36 @@ def test_a_statement_never_proves_a_paid_uetr_unpaid(network: Network, tmp_path:
     assert (status.startswith("not_paid"), has_warning) == (True, False)
 
 
-def test_dated_ids_need_no_quota(tmp_path: Path) -> None:
+def test_a_date_is_not_paid_without_quota_for_its_marker(tmp_path: Path) -> None:
     with start_network(tmp_path / "devnet", "--permanent-id-quota", "0") as network:
         today = str(datetime.datetime.now(datetime.UTC).date())
-        url = network.add_gateway(0, dated_ids_from=today).url
-        assert post_message(url, build_pacs008(Payment(date=today))) == ["ACSC"]
+        dated, message = network.add_gateway(0, dated_ids_from=today), build_pacs008(Payment(date=today))
+        wait_until(dated.is_ready, "the gateway is ready")
+        for status, content in (send_request(f"{dated.url}/payments", message), send_request(f"{dated.url}/readyz")):
+            assert (status, b"--permanent-id-quota" in content) == (503, True)
+        network.apply_change("--permanent-id-quota", "0=1")
+        wait_until(dated.is_ready, "the gateway has written the marker")
+        assert post_message(dated.url, build_pacs008(Payment(date=today), Payment(date=today))) == ["ACSC"] * 2
+        assert post_message(dated.url, message) == ["ACSC"]
+        assert send_request(f"{network.gateways[0].url}/payments", message)[0] == 503
+        assert len(network.read_statement(0)) == 3
+
+
+@pytest.mark.parametrize(("path", "date"), [("/payments", "2998-01-01"), ("/cancellations", "2998-01-02")])
+def test_a_future_date_keeps_the_ids_that_were_cancelled(shared_network: Network, path: str, date: str) -> None:
+    message = build_pacs008(Payment(date=date))
+    (status,) = post_message(shared_network.gateways[0].url, message, path)
+    assert status.startswith("RJCT")
+    url = shared_network.add_gateway(0, dated_ids_from=date).url
+    assert post_message(url, message, path) == [status]
+    request = {
+        "id": generate_uetr(),
+        "settlement_date": date,
+        "amount": "1",
+        "currency": "EUR",
+        "creditor_agent": "DLMR:1",
+    }
+    assert json.loads(fetch_body(url + path, json.dumps(request).encode(), JSON_TYPE))["id"] == request["id"]
 
 
 def test_json_takes_the_same_path(shared_network: Network) -> None:

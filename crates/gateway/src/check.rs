@@ -9,7 +9,9 @@ use uuid::Uuid;
 
 use crate::details::{DetailsError, MAX_PLAINTEXT_BYTES, list_known_values};
 use crate::directory::Directory;
-use crate::instruction::{Instruction, check_ids, derive_id, list_instructions, resolve_creditor};
+use crate::instruction::{
+    Instruction, check_ids, derive_id, has_dated_ids, list_instructions, resolve_creditor,
+};
 use crate::json::ReasonJson;
 
 #[derive(Serialize)]
@@ -58,10 +60,11 @@ pub fn check_message(
 ) -> Result<()> {
     let message = Message::parse_bytes(bytes)?;
     let is_payment = message.get_kind().is_payment();
+    let is_dated = |date| has_dated_ids(date, dated_ids_from);
     let instructions = match is_payment {
-        true => list_instructions(&message, dated_ids_from),
+        true => list_instructions(&message, is_dated),
         false => Vec::from_iter(message.transactions.iter().map(|transaction| Instruction {
-            id: derive_id(transaction, dated_ids_from),
+            id: derive_id(transaction, is_dated),
             rejection: transaction.rejection.clone(),
         })),
     };

@@ -1,31 +1,52 @@
 //! What the requests of one gateway share.
 
-use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use delmora_client::{Client, check_signing_key};
 use delmora_iso20022::Message;
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::directory::DecryptionKey;
 use delmora_types::{MemberId, MemberKey, SigningKey, TransferBody};
-use jiff::civil::Date;
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, OnceCell, Semaphore};
-use tokio::time::Instant;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep};
 
 use crate::config::GatewayConfig;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
+use crate::id_kinds::IdKinds;
 use crate::statement_reader::StatementReader;
 use crate::work::map_items;
 
-/// Less than the time between a key's proof and its first use.
+/// The longest time between two proofs of the directory, and between two tests of the signing key.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// The bodies of the requests that are being read or whose payments are open.
 const MAX_OPEN_BYTES: usize = 256_000_000;
 /// Each holds a stream of a validator, and up to 10,000 entries.
 const MAX_READER_COUNT: usize = 64;
+
+/// The start and the result of the last run of a request that concurrent callers share.
+#[derive(Default)]
+struct SharedRequest(Mutex<Option<(Instant, Result<(), delmora_client::Error>)>>);
+
+impl SharedRequest {
+    /// Returns the result of a run that started after this call.
+    async fn run_request(
+        &self,
+        request: impl Future<Output = Result<(), delmora_client::Error>>,
+    ) -> Result<(), delmora_client::Error> {
+        let called_at = Instant::now();
+        let mut last_run = self.0.lock().await;
+        match &*last_run {
+            Some((started_at, result)) if *started_at >= called_at => result.clone(),
+            _ => last_run.insert((Instant::now(), request.await)).1.clone(),
+        }
+    }
+}
 
 /// One member's gateway.
 pub struct Gateway {
@@ -36,14 +57,17 @@ pub struct Gateway {
     /// Why `secret_key` failed its last test, if it is in a device.
     signing_error: RwLock<Option<String>>,
     pub(crate) key_ring: KeyRing,
-    /// For each settlement date, whether the ledger's kind of ids is this gateway's.
-    pub(crate) id_kinds: RwLock<HashMap<Date, Arc<OnceCell<bool>>>>,
+    pub(crate) id_kinds: IdKinds,
     pub(crate) statement: StatementReader,
     pub(crate) open_bytes: Arc<Semaphore>,
     pub(crate) readers: Arc<Semaphore>,
     directory: RwLock<Arc<Directory>>,
-    /// The start and the result of the last request for later configurations.
-    last_refresh: Mutex<Option<(Instant, Result<(), delmora_client::Error>)>>,
+    /// The Unix time before which provably no later directory is in force.
+    directory_expiry_ms: AtomicU64,
+    /// Why the last proof of the directory failed.
+    directory_error: RwLock<Option<String>>,
+    directory_proof: SharedRequest,
+    directory_refresh: SharedRequest,
 }
 
 impl Gateway {
@@ -64,14 +88,17 @@ impl Gateway {
         Ok(Arc::new(Self {
             member: member_key.id,
             secret_key: member_key.secret_key,
-            signing_error: RwLock::default(),
+            signing_error: RwLock::new(Some("the signing key is not tested yet".into())),
             key_ring: KeyRing::new(member_key.id, keys, config.lost_encryption_keys.clone()),
-            id_kinds: RwLock::default(),
+            id_kinds: IdKinds::default(),
             statement: StatementReader::new(client.clone(), member_key.id),
             open_bytes: Arc::new(Semaphore::new(MAX_OPEN_BYTES)),
             readers: Arc::new(Semaphore::new(MAX_READER_COUNT)),
             directory: RwLock::new(Arc::new(Directory::new(client.get_configuration()))),
-            last_refresh: Mutex::default(),
+            directory_expiry_ms: AtomicU64::new(0),
+            directory_error: RwLock::new(Some("the directory is not proved yet".into())),
+            directory_proof: SharedRequest::default(),
+            directory_refresh: SharedRequest::default(),
             config,
             client,
         }))
@@ -93,52 +120,97 @@ impl Gateway {
 
     /// Returns the directory after a request to the validators that started after this call.
     pub(crate) async fn refresh_directory(&self) -> Result<Arc<Directory>, delmora_client::Error> {
-        let called_at = Instant::now();
-        let mut last_refresh = self.last_refresh.lock().await;
-        let result = match &*last_refresh {
-            Some((started_at, result)) if *started_at >= called_at => result.clone(),
-            _ => {
-                let (started_at, result) = (
-                    Instant::now(),
-                    self.client.fetch_configuration().await.map(drop),
-                );
-                last_refresh.insert((started_at, result)).1.clone()
-            }
-        };
-        result.map(|()| self.get_directory())
+        let request = async { self.client.fetch_configuration().await.map(drop) };
+        self.directory_refresh.run_request(request).await?;
+        Ok(self.get_directory())
     }
 
-    /// Fails if the gateway cannot sign for its member, or read all of its payments.
+    /// Returns for how long the known directory provably stays in force.
+    fn get_directory_validity(&self) -> Duration {
+        let expiry_ms = self.directory_expiry_ms.load(Relaxed);
+        Duration::from_millis(expiry_ms.saturating_sub(get_unix_time_ms()))
+    }
+
+    /// Proves that the known directory is in force, unless that is proved for longer than `min_validity`.
+    async fn prove_directory(&self, min_validity: Duration) -> Result<(), delmora_client::Error> {
+        let request = async {
+            if self.get_directory_validity() > min_validity {
+                return Ok(());
+            }
+            let result = self.client.prove_current_configuration().await;
+            *self.directory_error.write() = (result.as_ref().err())
+                .map(|error| format!("the directory is not proved to be current: {error}"));
+            self.directory_expiry_ms.fetch_max(result?, Relaxed);
+            Ok(())
+        };
+        self.directory_proof.run_request(request).await
+    }
+
+    /// Returns the directory that is provably in force. A payment is signed with no other.
+    pub(crate) async fn get_current_directory(
+        &self,
+    ) -> Result<Arc<Directory>, delmora_client::Error> {
+        if self.get_directory_validity().is_zero() {
+            Box::pin(self.prove_directory(Duration::ZERO)).await?;
+        }
+        Ok(self.get_directory())
+    }
+
+    /// Fails if the gateway cannot pay for its member, or read all of its payments.
     pub(crate) fn check_keys(&self) -> Result<(), String> {
         let (directory, member) = (self.get_directory(), self.member);
-        let info = directory.configuration.find_member(member);
-        if info.is_none_or(|info| !info.has_key(self.secret_key.get_public_key())) {
-            return Err(format!(
-                "the signing key is not that of member {member} in the latest configuration"
-            ));
+        let info = (directory.configuration.find_member(member))
+            .filter(|info| info.has_key(self.secret_key.get_public_key()))
+            .ok_or_else(|| {
+                format!(
+                    "the signing key is not that of member {member} in the latest configuration"
+                )
+            })?;
+        if info.is_suspended {
+            return Err(format!("member {member} is suspended"));
         }
         self.signing_error.read().clone().map_or(Ok(()), Err)?;
-        (self.key_ring.check_keys(&directory)).map_err(|error| error.to_string())
+        (self.key_ring.check_keys(&directory)).map_err(|error| error.to_string())?;
+        let latest = (directory.find_entry(member)).and_then(|entry| entry.keys.last());
+        if let Some(key) = latest.map(|key| key.encryption_key)
+            && self.config.lost_encryption_keys.contains(&key)
+        {
+            return Err(format!(
+                "lost_encryption_keys has {key}, the latest key of member {member}; add a new key to the directory"
+            ));
+        }
+        self.directory_error.read().clone().map_or(Ok(()), Err)?;
+        self.check_marker_quota()
     }
 
-    /// Keeps the directory current, and logs each new problem.
+    /// Keeps the directory and the results of [`Self::check_keys`] current, and logs each new problem.
     pub(crate) async fn follow_directory(&self) -> ! {
-        let mut last_result = Ok(());
-        loop {
-            let signing_error = check_signing_key(&self.secret_key).await.err();
-            *self.signing_error.write() = signing_error.map(|error| error.to_string());
-            let refresh = self
-                .refresh_directory()
-                .await
-                .map_err(|error| error.to_string());
-            let result = refresh.and_then(|_| self.check_keys());
-            match &result {
-                Err(error) if result != last_result => tracing::warn!("not ready: {error}"),
-                Ok(()) if result != last_result => tracing::info!("ready"),
-                _ => {}
+        let test_signing_key = async {
+            loop {
+                let signing_error = check_signing_key(&self.secret_key).await.err();
+                *self.signing_error.write() = signing_error.map(|error| error.to_string());
+                self.retry_refused_marker().await;
+                sleep(REFRESH_INTERVAL).await;
             }
-            last_result = result;
-            tokio::time::sleep(REFRESH_INTERVAL).await;
+        };
+        let renew_proof = async {
+            let mut last_result = Ok(());
+            loop {
+                _ = self.prove_directory(Duration::MAX).await;
+                let result = self.check_keys();
+                match &result {
+                    Err(error) if result != last_result => tracing::warn!("not ready: {error}"),
+                    Ok(()) if result != last_result => tracing::info!("ready"),
+                    _ => {}
+                }
+                last_result = result;
+                let interval = self.get_directory_validity() / 3;
+                sleep(interval.clamp(MIN_REFRESH_INTERVAL, REFRESH_INTERVAL)).await;
+            }
+        };
+        tokio::select! {
+            never = test_signing_key => never,
+            never = renew_proof => never,
         }
     }
 

@@ -1,57 +1,109 @@
 //! Makes a member's gateways agree on each settlement date's kind of ids. Otherwise two with different
 //! `dated_ids_from` would pay one message under two ids.
 //!
-//! Before its first payment of a date, a gateway submits a marker that states the kind. The first marker wins.
+//! Before its first status of a date, a gateway submits a marker that states the kind. The first marker wins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
-use delmora_client::Error;
+use delmora_client::{Error, Finality};
 use delmora_iso20022::Message;
-use delmora_types::{Hash, Marker, TransferKey, derive_date_marker_id};
+use delmora_types::{Hash, Marker, Transfer, TransferKey, derive_date_marker_id};
 use futures_util::future::try_join_all;
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::Offset;
+use parking_lot::RwLock;
+use tokio::sync::OnceCell;
 
 use crate::gateway::Gateway;
 use crate::http_error::HttpError;
-use crate::instruction::{get_last_date, has_dated_ids};
+use crate::instruction::{convert_time, get_last_date, has_dated_ids};
 
 pub(crate) fn get_today() -> Date {
     Offset::UTC.to_datetime(Timestamp::now()).date()
 }
 
-impl Gateway {
-    fn build_kind_marker(&self, date: Date) -> (TransferKey, Marker) {
-        let marker = Marker::Batch {
-            row_count: has_dated_ids(date, self.config.dated_ids_from).into(),
-            digest: Hash([0; 32]),
-        };
-        (
-            self.build_key(derive_date_marker_id(&date.to_string())),
-            marker,
-        )
+/// How the marker of a date compares with this gateway's `dated_ids_from`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Agreement {
+    Equal,
+    /// A future-dated transaction was cancelled under a permanent id before the date began. The date keeps
+    /// permanent ids, so that a mistyped date neither blocks it nor is paid on it.
+    KeptPermanent,
+    Different,
+}
+
+/// What a gateway knows about the markers of settlement dates.
+#[derive(Default)]
+pub(crate) struct IdKinds {
+    agreements: RwLock<HashMap<Date, Arc<OnceCell<Agreement>>>>,
+    /// The last day whose own marker was over the quota.
+    refused_date: RwLock<Option<Date>>,
+}
+
+impl IdKinds {
+    fn get_agreement(&self, date: Date) -> Option<Agreement> {
+        self.agreements.read().get(&date)?.get().copied()
     }
 
-    /// Returns whether the marker of `date` states this gateway's kind, or `None` if none is known. It submits nothing.
+    fn get_cell(&self, date: Date) -> Arc<OnceCell<Agreement>> {
+        self.agreements.write().entry(date).or_default().clone()
+    }
+}
+
+fn build_kind_marker(is_dated: bool) -> Marker {
+    Marker::Batch {
+        row_count: is_dated.into(),
+        digest: Hash([0; 32]),
+    }
+}
+
+fn describe_missing_quota(date: Date) -> String {
+    format!(
+        "the marker of the settlement date {date} needs one permanent id, and this member's quota is used up; see `delmora configuration propose --permanent-id-quota`"
+    )
+}
+
+impl Gateway {
+    fn build_date_key(&self, date: Date) -> TransferKey {
+        self.build_key(derive_date_marker_id(&date.to_string()))
+    }
+
+    fn compare_marker(&self, date: Date, (transfer, finality): (Transfer, Finality)) -> Agreement {
+        let (marker, is_dated) = (
+            transfer.as_ref().get_marker(),
+            has_dated_ids(date, self.config.dated_ids_from),
+        );
+        let is_early = date > get_last_date(convert_time(finality.receipt.header.timestamp_ms));
+        if marker == Some(build_kind_marker(is_dated)) {
+            Agreement::Equal
+        } else if is_early && marker == Some(build_kind_marker(false)) {
+            Agreement::KeptPermanent
+        } else {
+            Agreement::Different
+        }
+    }
+
+    /// Returns whether the payments of `date` have dated ids, as far as its marker is known.
+    pub(crate) fn uses_dated_ids(&self, date: Date) -> bool {
+        has_dated_ids(date, self.config.dated_ids_from)
+            && self.id_kinds.get_agreement(date) != Some(Agreement::KeptPermanent)
+    }
+
+    /// Returns whether this gateway can follow the marker of `date`, or `None` if none is known. It submits nothing.
     pub(crate) async fn look_up_agreement(&self, date: Date) -> Result<Option<bool>, Error> {
-        let known =
-            (self.id_kinds.read().get(&date)).and_then(|agreement| agreement.get().copied());
-        if known.is_some() {
-            return Ok(known);
+        let mut agreement = self.id_kinds.get_agreement(date);
+        if agreement.is_none()
+            && let Some(found) = (self.client.look_up_marker(self.build_date_key(date))).await?
+        {
+            let found = self.compare_marker(date, found);
+            // A submission of the marker may hold the cell, which `uses_dated_ids` needs now.
+            let cell = Arc::new(OnceCell::from(found));
+            self.id_kinds.agreements.write().insert(date, cell);
+            agreement = Some(found);
         }
-        let (key, marker) = self.build_kind_marker(date);
-        let found = self.client.look_up_marker(key).await?;
-        let result = found.map(|(transfer, _)| transfer.as_ref().get_marker() == Some(marker));
-        if let Some(is_agreed) = result {
-            _ = self
-                .id_kinds
-                .write()
-                .entry(date)
-                .or_default()
-                .set(is_agreed);
-        }
-        Ok(result)
+        Ok(agreement.map(|agreement| agreement != Agreement::Different))
     }
 
     pub(crate) fn describe_disagreement(&self, date: Date) -> String {
@@ -65,51 +117,64 @@ impl Gateway {
         )
     }
 
-    /// Returns whether the marker of `date` on the chain states the kind that this gateway uses.
-    async fn submit_kind_marker(&self, date: Date) -> Result<bool, Error> {
-        let (is_dated, (key, marker)) = (
-            has_dated_ids(date, self.config.dated_ids_from),
-            self.build_kind_marker(date),
-        );
-        let body = marker.to_body(key, 0);
-        match self.client.submit_marker(&body, &self.secret_key).await {
-            Ok((transfer, _)) => Ok(transfer.as_ref().get_marker() == Some(marker)),
-            // Without quota for a marker, no gateway can pay a permanent id either.
-            Err(Error::OverQuota { .. }) if is_dated => Ok(true),
-            Err(error) => Err(error),
-        }
+    async fn submit_kind_marker(&self, date: Date) -> Result<Agreement, Error> {
+        let marker = build_kind_marker(has_dated_ids(date, self.config.dated_ids_from));
+        let body = marker.to_body(self.build_date_key(date), 0);
+        let id_use = self.client.submit_marker(&body, &self.secret_key).await?;
+        Ok(self.compare_marker(date, id_use))
     }
 
     async fn agree_on_id_kind(&self, date: Date) -> Result<(), HttpError> {
-        let agreement = self.id_kinds.write().entry(date).or_default().clone();
-        if *agreement
-            .get_or_try_init(|| self.submit_kind_marker(date))
-            .await?
-        {
-            return Ok(());
-        }
+        let cell = self.id_kinds.get_cell(date);
+        let cause = match cell.get_or_try_init(|| self.submit_kind_marker(date)).await {
+            Ok(Agreement::Equal | Agreement::KeptPermanent) => return Ok(()),
+            Ok(Agreement::Different) => self.describe_disagreement(date),
+            // The quota can be raised, and another gateway can then write the other kind.
+            Err(Error::OverQuota { .. }) => {
+                if date == get_today() {
+                    *self.id_kinds.refused_date.write() = Some(date);
+                }
+                describe_missing_quota(date)
+            }
+            Err(error) => return Err(error.into()),
+        };
         Err(HttpError::defer_request(format!(
-            "{}; this request was not processed",
-            self.describe_disagreement(date)
+            "{cause}; this request was not processed"
         )))
     }
 
-    /// Returns the settlement dates of `message` that are not agreed yet. No gateway pays a future one.
-    /// A transaction without a date settles today, and a resend may state that.
+    /// Fails if today's marker was over the quota, and still does not exist.
+    pub(crate) fn check_marker_quota(&self) -> Result<(), String> {
+        let today = get_today();
+        match *self.id_kinds.refused_date.read() == Some(today)
+            && self.id_kinds.get_agreement(today).is_none()
+        {
+            true => Err(describe_missing_quota(today)),
+            false => Ok(()),
+        }
+    }
+
+    /// Repeats today's marker after a refusal, because a gateway that is not ready gets no payments.
+    pub(crate) async fn retry_refused_marker(&self) {
+        if self.check_marker_quota().is_err() {
+            _ = self.agree_on_id_kind(get_today()).await;
+        }
+    }
+
+    /// Returns the settlement dates of `message` that are not agreed yet. A future one needs a marker too,
+    /// since its rejection cancels only one kind of id. A transaction without a date settles today.
     pub(crate) fn list_unagreed_dates(&self, message: &Message) -> BTreeSet<Date> {
-        let agreements = self.id_kinds.read();
         let dates = message
             .transactions
             .iter()
             .map(|transaction| transaction.settlement_date.unwrap_or_else(get_today));
-        let is_agreed =
-            |date: &Date| agreements.get(date).and_then(|agreement| agreement.get()) == Some(&true);
-        dates
-            .filter(|date| !is_agreed(date) && *date <= get_last_date())
-            .collect()
+        let is_unagreed = |date: &Date| {
+            (self.id_kinds.get_agreement(*date)).is_none_or(|found| found == Agreement::Different)
+        };
+        dates.filter(is_unagreed).collect()
     }
 
-    /// Fails unless this gateway's kind of ids is that of the ledger on each of `dates`.
+    /// Fails unless this gateway can follow the ledger's kind of ids on each of `dates`.
     pub(crate) async fn agree_on_id_kinds(&self, dates: BTreeSet<Date>) -> Result<(), HttpError> {
         try_join_all(dates.into_iter().map(|date| self.agree_on_id_kind(date)))
             .await

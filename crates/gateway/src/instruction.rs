@@ -6,6 +6,7 @@ use delmora_client::make_dated_id;
 use delmora_client::reference::derive_reference_id;
 use delmora_iso20022::{Message, Reason, ReasonCode, Transaction};
 use delmora_types::MemberId;
+use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 
@@ -17,11 +18,13 @@ pub(crate) fn convert_date(date: Date) -> u64 {
     days.as_millis().max(0) as u64
 }
 
-/// Returns the latest date that has begun anywhere: that of the easternmost time zone.
-pub(crate) fn get_last_date() -> Date {
-    Offset::constant(14)
-        .to_datetime(jiff::Timestamp::now())
-        .date()
+pub(crate) fn convert_time(time_ms: u64) -> Timestamp {
+    Timestamp::from_millisecond(time_ms as i64).unwrap_or(Timestamp::MAX)
+}
+
+/// Returns the latest date that has begun anywhere at `time`: that of the easternmost time zone.
+pub(crate) fn get_last_date(time: Timestamp) -> Date {
+    Offset::constant(14).to_datetime(time).date()
 }
 
 pub(crate) fn has_dated_ids(date: Date, dated_ids_from: Option<Date>) -> bool {
@@ -31,13 +34,11 @@ pub(crate) fn has_dated_ids(date: Date, dated_ids_from: Option<Date>) -> bool {
 /// Returns the ledger's id of `transaction`, or `None` if it has no reference.
 pub(crate) fn derive_id(
     transaction: &Transaction,
-    dated_ids_from: Option<Date>,
+    is_dated: impl Fn(Date) -> bool,
 ) -> Option<[u8; 16]> {
     let reference = transaction.reference.as_ref()?;
     Some(match transaction.settlement_date {
-        Some(date) if has_dated_ids(date, dated_ids_from) => {
-            make_dated_id(convert_date(date), reference)
-        }
+        Some(date) if is_dated(date) => make_dated_id(convert_date(date), reference),
         _ => derive_reference_id(reference),
     })
 }
@@ -74,9 +75,9 @@ pub(crate) struct Instruction {
 /// Returns the instructions of a pacs.008 or pacs.004. Transactions that share an id are all rejected.
 pub(crate) fn list_instructions(
     message: &Message,
-    dated_ids_from: Option<Date>,
+    is_dated: impl Fn(Date) -> bool,
 ) -> Vec<Instruction> {
-    let last_date = get_last_date();
+    let last_date = get_last_date(Timestamp::now());
     let build_instruction = |transaction: &Transaction| {
         let reject_date = || {
             let date = transaction
@@ -92,7 +93,7 @@ pub(crate) fn list_instructions(
             ))
         };
         Instruction {
-            id: derive_id(transaction, dated_ids_from),
+            id: derive_id(transaction, &is_dated),
             rejection: transaction.rejection.clone().or_else(reject_date),
         }
     };

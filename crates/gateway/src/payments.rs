@@ -31,7 +31,7 @@ use crate::statuses::{
 use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The first payment of a settlement date waits at least this long for its marker, whatever its `timeout_ms`.
+/// A payment waits at least this long for its date's marker and for a current directory, whatever its `timeout_ms`.
 const MIN_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a cancellation is repeated while no validator answers.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
@@ -49,6 +49,8 @@ type Cancellation = (usize, TransferKey, Reason);
 /// What remains to be done for a message.
 #[derive(Default)]
 pub(crate) struct Plan {
+    /// The id of the first transaction.
+    pub first_id: Option<[u8; 16]>,
     submissions: Vec<(usize, TransferBody)>,
     cancellations: Vec<Cancellation>,
     /// The transactions without an id, which no gateway signs.
@@ -344,12 +346,9 @@ impl Gateway {
             ..TransferBody::default()
         };
         let document = message.extract_document(index);
-        match (self.key_ring).encrypt_details(
-            directory,
-            &body,
-            &document,
-            message.get_creation_time_ms(),
-        ) {
+        // A replaced key may be stolen or lost, so no `CreDtTm` selects it.
+        let key_time_ms = message.get_creation_time_ms().max(get_unix_time_ms());
+        match (self.key_ring).encrypt_details(directory, &body, &document, key_time_ms) {
             Ok(remittance) => Ok(Ok(TransferBody { remittance, ..body })),
             Err(error @ DetailsError::TooLarge) => Ok(Err(Reason::for_element(
                 ReasonCode::InvalidFormat,
@@ -370,10 +369,9 @@ impl Gateway {
             .find_entry(self.member)
             .ok_or(DetailsError::UnknownKey(self.member))?;
         let mut plan = Plan::default();
-        for (index, instruction) in list_instructions(message, self.config.dated_ids_from)
-            .into_iter()
-            .enumerate()
-        {
+        let instructions = list_instructions(message, |date| self.uses_dated_ids(date));
+        plan.first_id = instructions.first().and_then(|instruction| instruction.id);
+        for (index, instruction) in instructions.into_iter().enumerate() {
             let Some(id) = instruction.id else {
                 (plan.rejections).push((
                     index,
@@ -411,12 +409,16 @@ impl Gateway {
             ))
         })?;
         let dates = self.list_unagreed_dates(message);
+        let deadline = deadline.max(Instant::now() + MIN_AGREEMENT_TIMEOUT);
         if !dates.is_empty() {
-            let deadline = deadline.max(Instant::now() + MIN_AGREEMENT_TIMEOUT);
             let cause = "no validator proved the kind of ids of the settlement date in time; this request was not processed";
             (timeout_at(deadline, Box::pin(self.agree_on_id_kinds(dates))).await)
                 .map_err(|_| HttpError::defer_request(cause))??;
         }
+        let cause = "no validator proved in time that the directory is current; this request was not processed";
+        let deadline = deadline.max(Instant::now() + MIN_AGREEMENT_TIMEOUT);
+        let directory = (timeout_at(deadline, self.get_current_directory()).await)
+            .map_err(|_| HttpError::defer_request(cause))??;
         let build_plan = |directory: Arc<Directory>| {
             run_work(message.transactions.len() > MAX_INLINE_ITEM_COUNT, || {
                 self.build_plan(&directory, message, operation)
@@ -428,7 +430,7 @@ impl Gateway {
                 ReasonCode::InvalidDebtorAgent | ReasonCode::InvalidCreditorAgent
             )
         };
-        match build_plan(self.get_directory()) {
+        match build_plan(directory) {
             Ok(plan) if !plan.cancellations.iter().any(has_unknown_agent) => Ok(plan),
             _ => build_plan(Box::pin(self.refresh_directory()).await?)
                 .map_err(HttpError::defer_request),

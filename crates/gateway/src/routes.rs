@@ -20,7 +20,6 @@ use tokio::time::{Instant, timeout};
 use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::id_kinds::get_today;
-use crate::instruction::derive_id;
 use crate::json::StatusJson;
 use crate::payments::Operation;
 use crate::source::MessageSource;
@@ -149,11 +148,11 @@ async fn handle_message(
     };
     let (message, is_large) = (source.parse_message()?, source.is_large());
     let report = (!is_json).then(|| run_work(is_large, || StatusReport::new(&message)));
-    let json_id = (message.transactions.first().filter(|_| is_json))
-        .and_then(|transaction| derive_id(transaction, gateway.config.dated_ids_from));
+    let mut json_id = None;
     let mut statuses = match (message.get_kind(), operation, &message.rejection) {
         (kind, ..) if kind.is_payment() => {
             let plan = gateway.plan_message(&message, operation, deadline).await?;
+            json_id = plan.first_id;
             run_work(is_large, || drop(message));
             gateway.decide_transactions(plan, source, deadline).await
         }

@@ -74,7 +74,7 @@ impl Gateway {
                 continue;
             }
             statuses.push(report_pending(
-                match derive_id(transaction, dated_ids_from) {
+                match derive_id(transaction, |date| self.uses_dated_ids(date)) {
                     None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId",
                     Some(_)
                         if dated_ids_from.is_some() && transaction.settlement_date.is_none() =>

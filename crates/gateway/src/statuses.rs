@@ -3,16 +3,16 @@
 use delmora_client::Finality;
 use delmora_iso20022::{Reason, ReasonCode, Settlement, Status};
 use delmora_types::TransferBody;
-use jiff::Timestamp;
 use uuid::Uuid;
 
 use crate::details::get_amount;
+use crate::instruction::convert_time;
 
 pub(crate) fn build_settlement(body: &TransferBody, slot: u64, timestamp_ms: u64) -> Settlement {
     Settlement {
         id: Uuid::from_bytes(body.id),
         slot,
-        time: Timestamp::from_millisecond(timestamp_ms as i64).unwrap_or(Timestamp::MAX),
+        time: convert_time(timestamp_ms),
         amount: get_amount(body),
     }
 }
