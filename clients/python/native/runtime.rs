@@ -77,9 +77,10 @@ pub fn get_runtime(_: Python<'_>) -> PyResult<Handle> {
     Ok(handle)
 }
 
-/// Blocks every worker between two polls, so that a forked child inherits no locked mutex.
+/// Blocks every worker between two polls, and the calls of tokens, so that a forked child inherits no locked mutex.
 #[pyfunction]
 pub fn pause_runtime() {
+    delmora_client::pause_token_calls();
     let mut state = STATE.lock().unwrap();
     let Some(state) = state.get_value_mut() else {
         return;
@@ -99,6 +100,7 @@ pub fn pause_runtime() {
 /// Ends one [`pause_runtime`], in the parent.
 #[pyfunction]
 pub fn resume_runtime() {
+    delmora_client::resume_token_calls();
     if let Some(state) = STATE.lock().unwrap().get_value_mut() {
         state.pause_count = state.pause_count.saturating_sub(1);
         if state.pause_count == 0 {

@@ -4,7 +4,9 @@ import ctypes
 import os
 import pickle
 import subprocess
-from collections.abc import Iterator
+import sys
+import textwrap
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -88,3 +90,72 @@ def test_signing_continues_after_lost_sessions_a_corrected_pin_and_a_fork(direct
         finally:
             os._exit(2)
     assert os.waitpid(pid, 0)[1] == 0
+
+
+@pytest.fixture
+def run_program(directory: Path, tmp_path: Path) -> Callable[[str], None]:
+    """It runs a program in `tmp_path`, in which `sign()` uses a new key object and the module faulty_token.c."""
+    source = Path(__file__).parents[3] / "tests/gateway/faulty_token.c"
+    subprocess.check_call(["cc", "-shared", "-fPIC", "-o", tmp_path / "module.so", source])
+    (tmp_path / "pin").touch(mode=0o600)
+    (tmp_path / "pin").write_text(PIN)
+    prelude = f"""
+        import os, threading, time, pytest, delmora
+        from pathlib import Path
+        network = delmora.Network.load_config_file("{directory}/bank.toml")
+        public_key = network.secret_keys[{MEMBER}].__getnewargs__()[-1]
+        def sign():
+            key = delmora.Pkcs11Key(Path("module.so").resolve(), "bank", "pay", Path("pin"), public_key)
+            fields = dict(debtor_member={MEMBER}, creditor_member=0, amount_minor=1, currency="EUR")
+            delmora.Transfer(id=delmora.generate_transfer_id(), **fields).sign(network.genesis, key)
+        def read_calls():
+            return Path("calls").read_text() if Path("calls").exists() else ""
+    """
+
+    def run_source(text: str) -> None:
+        command = [sys.executable, "-c", textwrap.dedent(prelude) + textwrap.dedent(text)]
+        environment = os.environ | {"FAULTY_TOKEN_DIRECTORY": str(tmp_path)}
+        subprocess.run(command, cwd=tmp_path, env=environment, timeout=90, check=True)
+
+    return run_source
+
+
+def test_a_process_and_its_child_try_a_refused_pin_once(run_program: Callable[[str], None]) -> None:
+    run_program("""
+        Path("pin").write_text("incorrect-pin")
+        for attempt in range(3):
+            if attempt == 2 and os.fork():
+                assert os.wait()[1] == 0
+            with pytest.raises(delmora.SigningError, match="refused the PIN"):
+                sign()
+        assert read_calls().count("login") == 1
+    """)
+
+
+def test_a_child_that_is_forked_during_a_login_initializes_the_module(run_program: Callable[[str], None]) -> None:
+    run_program("""
+        Path("slow").touch()
+        threading.Thread(target=sign).start()
+        while "login" not in read_calls():
+            time.sleep(0.01)
+        if os.fork() == 0:
+            import signal
+            signal.alarm(30)
+            sign()
+            os._exit(f"initialize {os.getpid()}" not in read_calls())
+        assert os.wait()[1] == 0
+    """)
+
+
+def test_a_hung_login_times_out_and_blocks_neither_later_calls_nor_the_exit(run_program: Callable[[str], None]) -> None:
+    run_program("""
+        sign()
+        Path("removed").touch()
+        with pytest.raises(delmora.SigningError, match="DeviceRemoved"):
+            sign()
+        Path("removed").rename("hung_login")
+        with pytest.raises(delmora.SigningError, match="no answer within 10"):
+            sign()
+        Path("hung_login").unlink()
+        sign()
+    """)

@@ -84,7 +84,7 @@ pub use identity::MigrationProgress;
 pub use key_file::{create_pkcs11_key_file, load_member_key, load_signing_key};
 pub use payment::{LookupKey, Payment, PaymentSubject};
 pub use payments::Renewal;
-pub use pkcs11::{Pkcs11Config, Pkcs11Key};
+pub use pkcs11::{Pkcs11Config, Pkcs11Key, has_refused_pin, pause_token_calls, resume_token_calls};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Lookup, PaymentResult, PaymentStatus, Resolution};
 pub use settlement::AppliedAction;

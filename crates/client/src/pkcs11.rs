@@ -1,21 +1,29 @@
 //! Ed25519 keys in a hardware security module, through PKCS#11.
 
+mod login;
+mod process_local;
+mod sessions;
+mod threads;
+
 use std::fmt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
-use cryptoki::error::{Error as TokenError, RvError};
+use cryptoki::error::Error as TokenError;
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
-use cryptoki::session::{Session, UserType};
-use cryptoki::slot::Slot;
-use cryptoki::types::AuthPin;
-use delmora_types::file::check_secret_mode;
+use cryptoki::session::Session;
 use delmora_types::{Error, ExternalSigner, Hash, PublicKey, Result, Signature};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::login::has_refused_pin;
+use self::sessions::{Module, TokenSession};
+use self::threads::run_call;
+pub use self::threads::{pause_token_calls, resume_token_calls};
+use crate::signing::SIGNING_TIMEOUT;
+
+const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// The DER encoding of the object identifier 1.3.101.112, Ed25519.
 const CURVE_IDENTIFIER: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 /// The DER header of an octet string of 32 bytes, which some modules put before a public key.
@@ -37,90 +45,33 @@ pub struct Pkcs11Config {
 }
 
 /// The cause of a failure. No variant of it holds the PIN.
-type Failure = Box<dyn std::error::Error>;
+type Failure = Box<dyn std::error::Error + Send + Sync>;
 
-#[derive(Default)]
-struct Login {
-    context: Option<Pkcs11>,
-    /// The hash of a PIN that the token has refused. Trying it again would lock the token.
-    refused_pin_hash: Option<Hash>,
+fn describe_failure(cause: &(dyn std::error::Error + 'static)) -> String {
+    match cause.downcast_ref() {
+        // The crate's own text for a return value is a paragraph of the standard.
+        Some(TokenError::Pkcs11(value, function)) => format!("C_{function:?} returned {value:?}"),
+        _ => cause.to_string(),
+    }
 }
 
 impl Pkcs11Config {
-    fn explain_failure(&self, cause: Failure) -> Error {
-        let cause = match cause.downcast_ref() {
-            // The crate's own text for a return value is a paragraph of the standard.
-            Some(TokenError::Pkcs11(value, function)) => {
-                format!("C_{function:?} returned {value:?}")
-            }
-            _ => cause.to_string(),
-        };
-        Error::File {
+    /// Runs `call` on a thread that may enter the module.
+    fn call_token<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        call: impl FnOnce(&Self, Instant) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T> {
+        let config = self.clone();
+        run_call(timeout, move |deadline| call(&config, deadline)).map_err(|cause| Error::File {
             path: self.module.clone(),
             reason: format!(
-                "token_label {:?}, key_label {:?}: {cause}",
-                self.token_label, self.key_label
+                "token_label {:?}, key_label {:?}: {}",
+                self.token_label,
+                self.key_label,
+                describe_failure(&*cause)
             ),
-        }
-    }
-
-    fn load_module(&self, login: &mut Login) -> Result<Pkcs11, Failure> {
-        let context = match &login.context {
-            Some(context) => context,
-            None => {
-                let context = Pkcs11::new(&self.module)?;
-                // Other keys of this process may use the module, so it is never finalized or unloaded.
-                std::mem::forget(context.clone());
-                login.context.insert(context)
-            }
-        };
-        // A forked process must initialize it again.
-        match context.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Ok(()) | Err(TokenError::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {
-                Ok(context.clone())
-            }
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    fn find_token(&self, context: &Pkcs11) -> Result<Slot, Failure> {
-        let mut slots = context.get_slots_with_token()?;
-        slots.retain(|slot| {
-            (context.get_token_info(*slot)).is_ok_and(|info| info.label() == self.token_label)
-        });
-        match slots[..] {
-            [slot] => Ok(slot),
-            _ => Err(format!("expected 1 token with that label, found {}", slots.len()).into()),
-        }
-    }
-
-    fn open_session(&self, login: &mut Login, is_writable: bool) -> Result<Session, Failure> {
-        let (path, context) = (&self.pin_file, self.load_module(login)?);
-        let name = format!("pin_file {}", path.display());
-        let text = std::fs::read_to_string(path).map_err(|error| format!("{name}: {error}"))?;
-        check_secret_mode(path).map_err(|error| format!("pin_file {error}"))?;
-        let pin = (text.trim_start_matches('\u{feff}')).trim_end_matches(['\r', '\n']);
-        if pin.is_empty() {
-            return Err(format!("{name} is empty").into());
-        }
-        let pin_hash = Some(Hash::compute(&[pin.as_bytes()]));
-        let refusal = format!("the token refused the PIN in {name}");
-        if login.refused_pin_hash == pin_hash {
-            return Err(refusal.into());
-        }
-        let slot = self.find_token(&context)?;
-        let session = match is_writable {
-            true => context.open_rw_session(slot),
-            false => context.open_ro_session(slot),
-        }?;
-        match session.login(UserType::User, Some(&AuthPin::from(pin))) {
-            Ok(()) | Err(TokenError::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
-            Err(TokenError::Pkcs11(RvError::PinIncorrect | RvError::PinLenRange, _)) => {
-                login.refused_pin_hash = pin_hash;
-                Err(refusal.into())
-            }
-            Err(error) => Err(error.into()),
-        }
+        })
     }
 
     fn find_key(
@@ -162,15 +113,16 @@ impl Pkcs11Config {
         Ok((session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?).0)
     }
 
-    fn read_or_generate_key(&self) -> Result<PublicKey, Failure> {
-        let login = &mut Login::default();
-        let session = self.open_session(login, false)?;
+    fn read_or_generate_key(&self, session: &Session) -> Result<PublicKey, Failure> {
         let handle = match (
-            self.find_key(&session, ObjectClass::PUBLIC_KEY)?,
-            self.find_key(&session, ObjectClass::PRIVATE_KEY)?,
+            self.find_key(session, ObjectClass::PUBLIC_KEY)?,
+            self.find_key(session, ObjectClass::PRIVATE_KEY)?,
         ) {
             (Some(handle), Some(_)) => handle,
-            (None, None) => self.generate_key_pair(&self.open_session(login, true)?)?,
+            (None, None) => {
+                let context = Module::get_instance(self).load_context(self)?;
+                self.generate_key_pair(&self.open_session(context, true)?)?
+            }
             _ => return Err("the token has only one half of that key pair".into()),
         };
         let types = [AttributeType::KeyType, AttributeType::EcPoint];
@@ -185,34 +137,49 @@ impl Pkcs11Config {
         };
         Ok(PublicKey(bytes.ok_or("it is not an Ed25519 key")?))
     }
+
+    fn sign_in_session(
+        &self,
+        token: &mut TokenSession,
+        message: &[u8],
+    ) -> Result<Signature, Failure> {
+        let handle = match token.private_keys.get(&self.key_label) {
+            Some(handle) => *handle,
+            None => {
+                let handle = (self.find_key(&token.session, ObjectClass::PRIVATE_KEY)?)
+                    .ok_or("the token has no private key with that label")?;
+                token.private_keys.insert(self.key_label.clone(), handle);
+                handle
+            }
+        };
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let bytes = token.session.sign(&mechanism, handle, message)?;
+        Ok(Signature(
+            bytes.try_into().map_err(|_| "it is not an Ed25519 key")?,
+        ))
+    }
 }
 
-/// A key in a token. It connects at its first use and again after a failure, and has one session for
-/// each concurrent call.
+/// A key in a token. It connects at its first use and again after a failure. A signature fails after 10 s.
 pub struct Pkcs11Key {
     config: Pkcs11Config,
     public_key: PublicKey,
-    /// It stays locked during a login, so that concurrent calls try a wrong PIN once.
-    login: Mutex<Login>,
-    idle_sessions: Mutex<Vec<(Session, ObjectHandle)>>,
 }
 
 impl Pkcs11Key {
     /// Does not contact the token.
     pub fn new(config: Pkcs11Config, public_key: PublicKey) -> Self {
-        Self {
-            config,
-            public_key,
-            login: Mutex::default(),
-            idle_sessions: Mutex::default(),
-        }
+        Self { config, public_key }
     }
 
     /// Returns the key pair that `config` names. If the token has none, it generates one whose private
     /// key cannot be extracted.
     pub fn find_or_generate(config: Pkcs11Config) -> Result<Self> {
-        let public_key = config.read_or_generate_key();
-        let public_key = public_key.map_err(|cause| config.explain_failure(cause))?;
+        let public_key = config.call_token(KEY_GENERATION_TIMEOUT, |config, deadline| {
+            Module::get_instance(config).run_in_session(config, deadline, |token| {
+                config.read_or_generate_key(&token.session)
+            })
+        })?;
         public_key.validate_point()?;
         Ok(Self::new(config, public_key))
     }
@@ -220,28 +187,6 @@ impl Pkcs11Key {
     /// Returns where the key is.
     pub fn get_config(&self) -> &Pkcs11Config {
         &self.config
-    }
-
-    fn open_key(&self) -> Result<(Session, ObjectHandle), Failure> {
-        let session = self.config.open_session(&mut self.login.lock(), false)?;
-        let handle = self.config.find_key(&session, ObjectClass::PRIVATE_KEY)?;
-        Ok((
-            session,
-            handle.ok_or("the token has no private key with that label")?,
-        ))
-    }
-
-    /// Keeps the session only if it works.
-    fn sign_in_session(
-        &self,
-        (session, handle): (Session, ObjectHandle),
-        message: &[u8],
-    ) -> Result<Signature, Failure> {
-        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let bytes = session.sign(&mechanism, handle, message)?;
-        let signature = bytes.try_into().map_err(|_| "it is not an Ed25519 key")?;
-        self.idle_sessions.lock().push((session, handle));
-        Ok(Signature(signature))
     }
 }
 
@@ -251,14 +196,13 @@ impl ExternalSigner for Pkcs11Key {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Signature> {
-        let idle_session = self.idle_sessions.lock().pop();
-        if let Some(Ok(signature)) = idle_session.map(|idle| self.sign_in_session(idle, message)) {
-            return Ok(signature);
-        }
-        // A restart of the device ends all sessions.
-        (self.open_key())
-            .and_then(|session| self.sign_in_session(session, message))
-            .map_err(|cause| self.config.explain_failure(cause))
+        let message = message.to_vec();
+        self.config
+            .call_token(SIGNING_TIMEOUT, move |config, deadline| {
+                Module::get_instance(config).run_in_session(config, deadline, |token| {
+                    config.sign_in_session(token, &message)
+                })
+            })
     }
 }
 

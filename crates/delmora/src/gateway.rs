@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use delmora_banking::network::Network;
+use delmora_client::{check_signing_key, has_refused_pin};
 use delmora_gateway::{Directory, Gateway, GatewayConfig, Server, check_message};
 use delmora_types::{MemberKey, SigningKey, print_diagnostic, print_line};
 use tokio::runtime::{Builder, Runtime};
@@ -50,7 +51,11 @@ fn load_config(path: &Path) -> Result<(GatewayConfig, Network, MemberKey<Signing
 
 async fn run_gateway(path: &Path, client_runtime: &Runtime) -> Result<()> {
     let (config, mut network, member_key) = load_config(path)?;
-    (delmora_client::check_signing_key(&member_key.secret_key).await).context("key_file")?;
+    let key_check = check_signing_key(&member_key.secret_key).await;
+    // A supervisor would restart it until the token is locked, so it stays, unready, until pin_file changes.
+    if !has_refused_pin() {
+        key_check.context("key_file")?;
+    }
     network.client_config.submit_timeout = config.get_payment_timeout();
     network.client_config.read_timeout = READ_TIMEOUT;
     network.client_config.max_pending_bytes = MAX_PENDING_BYTES;
@@ -111,7 +116,12 @@ pub fn run_command(command: Command) -> Result<()> {
                 .thread_name("client")
                 .enable_all()
                 .build()?;
-            Runtime::new()?.block_on(run_gateway(&config, &client_runtime))
+            let runtime = Runtime::new()?;
+            let result = runtime.block_on(run_gateway(&config, &client_runtime));
+            // Their blocking tasks may still wait for a token.
+            runtime.shutdown_background();
+            client_runtime.shutdown_background();
+            result
         }
         Command::Check { file, config } => check_file(&file, config.as_deref()),
     }
