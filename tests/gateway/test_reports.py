@@ -19,7 +19,7 @@ def test_the_feed_continues_after_any_number_on_a_new_gateway(shared_network: Ne
     rows = [row for row in shared_network.read_statement(1) if row["creditor_member"] == "1"]
     expected = [(int(row["statement_number"]), row["id"]) for row in rows]
     assert len(expected) >= 10
-    for after in range(expected[-1][0] + 3):
+    for after in range(len(shared_network.read_statement(1)) + 1):
         gateway = shared_network.add_gateway(1)
         found = [(item["statement_number"], item["id"]) for item in read_feed(gateway.url, after, limit=2)]
         assert found == [item for item in expected if item[0] > after]

@@ -31,7 +31,7 @@ type Parties = [(MemberId, EncryptionKey); 2];
 /// Why details cannot be written or read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum DetailsError {
-    /// The encoded message exceeds [`MAX_PLAINTEXT_BYTES`].
+    /// The encoded message exceeds [`MAX_PLAINTEXT_BYTES`], or the limits of its reader.
     TooLarge,
     /// The transfer has no details, or its debtor wrote invalid ones.
     Absent,
@@ -48,7 +48,7 @@ impl std::fmt::Display for DetailsError {
         match self {
             Self::TooLarge => write!(
                 formatter,
-                "the transaction's values exceed {MAX_PLAINTEXT_BYTES} bytes in compact form"
+                "the transaction's values exceed {MAX_PLAINTEXT_BYTES} bytes in compact form, or its SplmtryData has too many or too long namespaces"
             ),
             Self::Absent => write!(formatter, "the transfer has no valid ISO 20022 details"),
             Self::UnknownKey(member) => write!(
@@ -223,6 +223,24 @@ impl KeyRing {
         let mut remittance = PREFIX.to_owned();
         BASE64_URL_SAFE_NO_PAD.encode_string([&key_indexes[..], &bytes].concat(), &mut remittance);
         Ok(remittance)
+    }
+
+    /// Returns whether the details of `body` name a key that `directory` lacks.
+    pub fn has_unknown_key(&self, directory: &Directory, body: &TransferBody) -> bool {
+        let read_indexes = || {
+            let encoded = body.remittance.strip_prefix(PREFIX)?.get(..4)?;
+            BASE64_URL_SAFE_NO_PAD
+                .decode(encoded)
+                .ok()?
+                .first_chunk()
+                .copied()
+        };
+        read_indexes().is_some_and(|indexes| {
+            matches!(
+                self.derive_cipher(directory, body, indexes),
+                Err(DetailsError::UnknownKey(_))
+            )
+        })
     }
 
     /// Returns the valid message of `body`, which has one transaction with the body's amount.

@@ -11,14 +11,22 @@ use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::statement_reader::{Page, StatementEntry};
 use crate::statuses::build_settlement;
-use crate::work::{MAX_INLINE_ITEM_COUNT, map_items, run_work};
+use crate::work::map_items;
 
 /// The limit of `Othr/Id`.
 const MAX_ACCOUNT_LENGTH: usize = 34;
+/// The limit of `Ustrd`.
+const MAX_LINE_LENGTH: usize = 140;
+/// A page ends with the entry that reaches this size. Another member's entry can have 400 kB.
+const MAX_OUTPUT_BYTES: usize = 2_000_000;
+/// The entries that are written at once, on all cores.
+const CHUNK_ENTRY_COUNT: usize = 64;
 
 /// A statement entry with its message.
-pub(crate) struct Booking {
-    pub entry: StatementEntry,
+pub(crate) struct Booking<'a> {
+    pub entry: &'a StatementEntry,
+    /// Those of the debtor and the creditor member.
+    pub agent_ids: [String; 2],
     pub settlement: Settlement,
     /// Whether `message` is the debtor's. Otherwise it is built from the transfer's fields.
     pub has_details: bool,
@@ -27,7 +35,7 @@ pub(crate) struct Booking {
 }
 
 fn build_plain_message(
-    directory: &Directory,
+    agent_ids: &[String; 2],
     body: &TransferBody,
     settlement: &Settlement,
 ) -> Option<Message> {
@@ -44,8 +52,8 @@ fn build_plain_message(
         creation_time: settlement.time,
         amount: &settlement.amount.format_decimal(),
         currency: &body.currency,
-        debtor_agent: &directory.get_agent_id(body.debtor_member),
-        creditor_agent: &directory.get_agent_id(body.creditor_member),
+        debtor_agent: &agent_ids[0],
+        creditor_agent: &agent_ids[1],
         debtor_account,
         creditor_account,
         remittance: &body.remittance,
@@ -53,6 +61,18 @@ fn build_plain_message(
     };
     (Message::from_document(payment.build_document()).ok())
         .filter(|message| message.rejection.is_none())
+}
+
+/// A full line continues in the next, as in the message of a JSON payment.
+fn join_lines(lines: &[&str]) -> String {
+    let mut text = String::new();
+    for (index, line) in lines.iter().enumerate() {
+        text.push_str(line);
+        if index + 1 < lines.len() && line.chars().count() < MAX_LINE_LENGTH {
+            text.push('\n');
+        }
+    }
+    text
 }
 
 #[derive(Serialize)]
@@ -75,8 +95,8 @@ struct IncomingPayment<'a> {
     document: Option<String>,
 }
 
-impl<'a> From<&'a Booking> for IncomingPayment<'a> {
-    fn from(booking: &'a Booking) -> Self {
+impl<'a> From<&'a Booking<'_>> for IncomingPayment<'a> {
+    fn from(booking: &'a Booking<'_>) -> Self {
         let (body, message) = (&booking.entry.body, booking.message.as_ref());
         let parties = (message.filter(|_| booking.has_details)).map(Message::summarize_parties);
         // Databases refuse U+0000 in text, so one such transfer would stop a consumer.
@@ -84,7 +104,7 @@ impl<'a> From<&'a Booking> for IncomingPayment<'a> {
             Some(parties) => [
                 parties.debtor_account.into(),
                 parties.creditor_account.into(),
-                parties.remittance_lines.concat(),
+                join_lines(&parties.remittance_lines),
             ],
             None => [
                 &body.debtor_account,
@@ -117,51 +137,82 @@ impl<'a> From<&'a Booking> for IncomingPayment<'a> {
 impl Gateway {
     /// Fails if the gateway lacks a key that is not lost, because the details would be missing for ever. No
     /// other member's transfer can make it fail.
-    pub(crate) async fn build_bookings(
+    fn build_booking<'a>(
         &self,
-        entries: Vec<StatementEntry>,
-    ) -> Result<Vec<Booking>, HttpError> {
-        let results = self
-            .decrypt_bodies(&Vec::from_iter(entries.iter().map(|entry| &entry.body)))
-            .await?;
-        let directory = self.get_directory();
-        let build_booking = |(entry, result): (StatementEntry, Result<Message, DetailsError>)| {
-            if let Err(error @ DetailsError::MissingKey(_)) = result {
-                let number = entry.number;
-                return Err(HttpError::defer_request(format!(
-                    "statement number {number}: {error}; add its file, or list it in lost_encryption_keys"
-                )));
+        directory: &Directory,
+        entry: &'a StatementEntry,
+    ) -> Result<Booking<'a>, HttpError> {
+        let (body, number) = (&entry.body, entry.number);
+        let result = self.key_ring.decrypt_details(directory, body);
+        if let Err(error @ DetailsError::MissingKey(_)) = result {
+            return Err(HttpError::defer_request(format!(
+                "statement number {number}: {error}; add its file, or list it in lost_encryption_keys"
+            )));
+        }
+        let settlement = build_settlement(body, entry.slot.0, entry.timestamp_ms);
+        let agent_ids =
+            [body.debtor_member, body.creditor_member].map(|member| directory.get_agent_id(member));
+        Ok(Booking {
+            has_details: result.is_ok(),
+            message: (result.ok()).or_else(|| build_plain_message(&agent_ids, body, &settlement)),
+            entry,
+            agent_ids,
+            settlement,
+        })
+    }
+
+    /// Returns the text of each of the first `entries`, through the one that reaches [`MAX_OUTPUT_BYTES`].
+    pub(crate) async fn write_bookings(
+        &self,
+        entries: &[StatementEntry],
+        write_booking: impl Fn(&Booking<'_>) -> String + Sync,
+    ) -> Result<Vec<String>, HttpError> {
+        let mut directory = self.get_directory();
+        if (entries.iter()).any(|entry| self.key_ring.has_unknown_key(&directory, &entry.body)) {
+            directory = self.refresh_directory().await?;
+        }
+        let _permit = self.statement.writers.acquire().await;
+        let (mut texts, mut byte_size) = (Vec::new(), 0);
+        for chunk in entries.chunks(CHUNK_ENTRY_COUNT) {
+            let results = map_items(Vec::from_iter(chunk), |entry| {
+                (self.build_booking(&directory, entry)).map(|booking| write_booking(&booking))
+            });
+            for result in results {
+                let text = result?;
+                byte_size += text.len();
+                texts.push(text);
+                if byte_size >= MAX_OUTPUT_BYTES {
+                    return Ok(texts);
+                }
             }
-            let settlement = build_settlement(&entry.body, entry.slot.0, entry.timestamp_ms);
-            Ok(Booking {
-                has_details: result.is_ok(),
-                message: (result.ok())
-                    .or_else(|| build_plain_message(&directory, &entry.body, &settlement)),
-                entry,
-                settlement,
-            })
-        };
-        map_items(entries.into_iter().zip(results).collect(), build_booking)
-            .into_iter()
-            .collect()
+        }
+        Ok(texts)
+    }
+
+    /// Like [`Self::write_bookings`]. Also returns the number through which the texts cover the statement.
+    pub(crate) async fn write_page(
+        &self,
+        page: Page,
+        write_booking: impl Fn(&Booking<'_>) -> String + Sync,
+    ) -> Result<(u64, Vec<String>), HttpError> {
+        let texts = self.write_bookings(&page.entries, write_booking).await?;
+        let omitted = page.entries.get(texts.len());
+        Ok((
+            omitted.map_or(page.last_number, |entry| entry.number - 1),
+            texts,
+        ))
     }
 
     /// Returns the JSON of a page of the incoming feed.
     pub(crate) async fn write_incoming_page(&self, page: Page) -> Result<String, HttpError> {
-        let bookings = self.build_bookings(page.entries).await?;
-        let payments = map_items(bookings, |booking| {
-            serde_json::to_string(&IncomingPayment::from(&booking))
+        let write_payment = |booking: &Booking<'_>| {
+            serde_json::to_string(&IncomingPayment::from(booking))
                 .expect("it has only strings and numbers")
-        });
-        Ok(run_work(
-            payments.len() > MAX_INLINE_ITEM_COUNT,
-            move || {
-                format!(
-                    r#"{{"last_number":{},"payments":[{}]}}"#,
-                    page.last_number,
-                    payments.join(",")
-                )
-            },
+        };
+        let (last_number, payments) = self.write_page(page, write_payment).await?;
+        Ok(format!(
+            r#"{{"last_number":{last_number},"payments":[{}]}}"#,
+            payments.join(",")
         ))
     }
 }

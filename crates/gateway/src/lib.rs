@@ -18,6 +18,7 @@ mod reports;
 mod routes;
 mod server;
 mod source;
+mod statement_index;
 mod statement_reader;
 mod status_requests;
 mod statuses;

@@ -217,7 +217,7 @@ async fn read_page(
         is_selected,
         deadline: compute_deadline(timeout_ms.unwrap_or(DEFAULT_POLL_TIMEOUT_MS))?,
     };
-    Ok(gateway.statement.read_page(request).await?)
+    gateway.statement.read_page(request).await
 }
 
 async fn get_incoming(State(gateway): GatewayState, uri: Uri) -> Result<Response, HttpError> {

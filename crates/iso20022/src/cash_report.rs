@@ -6,7 +6,9 @@ use uuid::Uuid;
 use crate::amount::build_amount_element;
 use crate::document::{DOCUMENT_END, write_document_start};
 use crate::element::Element;
+use crate::grammar::{ElementType, GRAMMAR};
 use crate::plain::{build_account, build_agent, format_date, format_uetr};
+use crate::validation::validate_element;
 use crate::{Message, MessageKind, Settlement};
 
 /// One side of a transfer in a member's statement.
@@ -17,16 +19,23 @@ pub struct Entry<'a> {
     pub is_credit: bool,
     /// The ledger's fields.
     pub settlement: &'a Settlement,
+    /// The agent ids of the transfer's debtor and creditor members. The debtor may state others in `message`.
+    pub agent_ids: [&'a str; 2],
     /// The payment's valid message, with one transaction.
     pub message: Option<&'a Message>,
 }
 
 /// Returns `Amt` and `CdtDbtInd`. An amount of more than 18 digits, which ISO 20022 does not allow, takes
 /// several pairs that add up to it.
-fn split_amount(mut amount_minor: u128, currency: &str, is_credit: bool) -> Vec<[Element; 2]> {
+fn split_amount(
+    amount_minor: u128,
+    currency: &str,
+    is_credit: bool,
+) -> impl Iterator<Item = [Element; 2]> {
     const PART_UNIT: u128 = 1_000_000_000_000_000_000;
-    let mut amounts = Vec::new();
-    loop {
+    let mut remaining_minor = Some(amount_minor);
+    std::iter::from_fn(move || {
+        let amount_minor = remaining_minor?;
         let (part_minor, element) = [amount_minor, PART_UNIT - 1]
             .into_iter()
             .find_map(|part_minor| {
@@ -36,19 +45,36 @@ fn split_amount(mut amount_minor: u128, currency: &str, is_credit: bool) -> Vec<
                 ))
             })
             .expect("18 digits are allowed");
-        amounts.push([
-            element,
-            Element::from_text("CdtDbtInd", if is_credit { "CRDT" } else { "DBIT" }),
-        ]);
-        amount_minor -= part_minor;
-        if amount_minor == 0 {
-            return amounts;
-        }
-    }
+        remaining_minor = Some(amount_minor - part_minor).filter(|rest| *rest > 0);
+        let indicator = Element::from_text("CdtDbtInd", if is_credit { "CRDT" } else { "DBIT" });
+        Some([element, indicator])
+    })
 }
 
-fn build_details(message: &Message) -> Element {
-    let (element, transaction) = (message.get_element(0), &message.transactions[0]);
+/// Returns `element` without the descendants that `element_type` does not allow, unless nothing valid remains.
+fn retain_valid(element: &Element, element_type: &ElementType) -> Option<Element> {
+    let retain_child = |child: &Element| retain_valid(child, element_type.find_child(&child.name)?);
+    let mut copy = Element {
+        name: element.name.clone(),
+        attributes: element.attributes.clone(),
+        text: element.text.clone(),
+        children: element.children.iter().filter_map(retain_child).collect(),
+    };
+    let has_content = !copy.children.is_empty() || !copy.text.is_empty();
+    (has_content && validate_element(&mut copy, element_type).is_ok()).then_some(copy)
+}
+
+/// Returns the `RmtInf` of `transaction`. Both reports have its type in pacs.008.001.08.
+fn copy_remittance(transaction: &Element) -> Option<Element> {
+    let (_, root_type) = GRAMMAR.find_message("pacs.008.001.08")?;
+    let remittance_type = (["FIToFICstmrCdtTrf", "CdtTrfTxInf", "RmtInf"].into_iter())
+        .try_fold(root_type, ElementType::find_child)?;
+    retain_valid(transaction.find_element("RmtInf")?, remittance_type)
+}
+
+/// Returns the children of `TxDtls`.
+fn build_details(message: &Message, agents: Element) -> [Option<Element>; 5] {
+    let element = message.get_element(0);
     let is_return = message.get_kind() == MessageKind::Return;
     let find_text =
         |path, return_path| element.find_text(if is_return { return_path } else { path });
@@ -80,26 +106,14 @@ fn build_details(message: &Message) -> Element {
         build_party("Cdtr", summary.creditor_name),
         build_account("CdtrAcct", summary.creditor_account),
     ];
-    let agents = [
-        ("InstgAgt", &transaction.debtor_agent),
-        ("InstdAgt", &transaction.creditor_agent),
-    ]
-    .map(|(name, agent)| Some(build_agent(name, agent.ids.first()?)));
-    let lines = Vec::from_iter(
-        summary
-            .remittance_lines
-            .iter()
-            .map(|line| Element::from_text("Ustrd", line)),
-    );
     let return_code = Element::from_free_text("Cd", element.find_text("RtrRsnInf/Rsn/Cd"), 4);
-    let details = [
+    [
         Some(Element::from_children("Refs", references)),
         Some(Element::from_children("RltdPties", parties)),
-        Some(Element::from_children("RltdAgts", agents)),
-        (!lines.is_empty()).then(|| Element::from_children("RmtInf", lines)),
+        Some(agents),
+        copy_remittance(element),
         return_code.map(|code| code.wrap_in_path("RtrInf/Rsn")),
-    ];
-    Element::from_children("TxDtls", details).wrap_in_path("NtryDtls")
+    ]
 }
 
 impl Entry<'_> {
@@ -142,7 +156,17 @@ impl Entry<'_> {
                     Element::from_children("Domn", domain.clone()).wrap_in_path("BkTxCd"),
                 ],
             );
-            entry.children.extend(self.message.map(build_details));
+            let [debtor_id, creditor_id] = self.agent_ids;
+            let agents = [
+                build_agent("InstgAgt", debtor_id),
+                build_agent("InstdAgt", creditor_id),
+            ];
+            let agents = Element::from_children("RltdAgts", agents);
+            let details = match self.message {
+                Some(message) => Element::from_children("TxDtls", build_details(message, agents)),
+                None => agents.wrap_in_path("TxDtls"),
+            };
+            entry.children.push(details.wrap_in_path("NtryDtls"));
             entry.write_xml(output);
         }
     }
@@ -163,18 +187,31 @@ pub struct Section<'a> {
     pub id: &'a str,
     /// The member, whose number identifies the account.
     pub member: u32,
-    /// A statement's currency, the member's net position in it, and the time of that position.
-    pub position: Option<(&'a str, i128, Timestamp)>,
+    /// A statement's currency.
+    pub currency: Option<&'a str>,
 }
 
-fn build_balances(code: &str, currency: &str, net_minor: i128, time: Timestamp) -> Vec<Element> {
-    let amounts = split_amount(net_minor.unsigned_abs(), currency, net_minor >= 0).into_iter();
-    let build_balance = |[amount, indicator]: [Element; 2]| {
-        let balance_type = Element::from_text("Cd", code).wrap_in_path("Tp/CdOrPrtry");
-        let date = Element::from_text("Dt", format_date(time)).wrap_in_path("Dt");
-        Element::from_children("Bal", [balance_type, amount, indicator, date])
-    };
-    amounts.map(build_balance).collect()
+/// Yields each `Bal` of a statement that goes from zero to `net_minor` at `time`. A position of more than 18
+/// digits has any number of them.
+pub fn iter_balances(
+    currency: &str,
+    net_minor: i128,
+    time: Timestamp,
+) -> impl Iterator<Item = String> {
+    [("OPBD", 0), ("CLBD", net_minor)]
+        .into_iter()
+        .flat_map(move |(code, net_minor)| {
+            split_amount(net_minor.unsigned_abs(), currency, net_minor >= 0).map(
+                move |[amount, indicator]| {
+                    let balance_type = Element::from_text("Cd", code).wrap_in_path("Tp/CdOrPrtry");
+                    let date = Element::from_text("Dt", format_date(time)).wrap_in_path("Dt");
+                    let mut xml = String::new();
+                    Element::from_children("Bal", [balance_type, amount, indicator, date])
+                        .write_xml(&mut xml);
+                    xml
+                },
+            )
+        })
 }
 
 impl ReportKind {
@@ -199,23 +236,19 @@ impl ReportKind {
             .write_start(output);
     }
 
-    /// Appends everything of a section before its entries.
+    /// Appends everything of a section before its balances and entries.
     pub fn write_section_start(self, section: &Section<'_>, output: &mut String) {
         let mut account = Element::from_text("Id", section.member).wrap_in_path("Acct/Id/Othr");
-        let mut balances = Vec::new();
-        if let Some((currency, net_minor, time)) = section.position {
-            account.children.push(Element::from_text("Ccy", currency));
-            balances.extend(build_balances("OPBD", currency, 0, time));
-            balances.extend(build_balances("CLBD", currency, net_minor, time));
-        }
-        let children = [Element::from_text("Id", section.id), account]
-            .into_iter()
-            .chain(balances);
+        (account.children).extend(section.currency.map(|code| Element::from_text("Ccy", code)));
+        let children = [Element::from_text("Id", section.id), account];
         Element::from_children(self.get_names()[2], children).write_start(output);
     }
 
-    /// Appends the end of a section.
-    pub fn write_section_end(self, output: &mut String) {
+    /// Appends the end of a section. Only a statement may have a `note`.
+    pub fn write_section_end(self, note: Option<&str>, output: &mut String) {
+        if let Some(note) = Element::from_free_text("AddtlStmtInf", note, 500) {
+            note.write_xml(output);
+        }
         output.extend(["</", self.get_names()[2], ">"]);
     }
 

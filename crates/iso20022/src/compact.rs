@@ -6,11 +6,32 @@
 use crate::amount::CURRENCY_ATTRIBUTE;
 use crate::element::Element;
 use crate::grammar::{ChildRule, ElementType, GRAMMAR, ValueType};
-use crate::reader::parse_xml;
+use crate::reader::{Limits, parse_xml};
 use crate::value_codec::{ValueReader, ValueWriter};
 use crate::{Document, MessageKind};
 
 const RETURN_FLAG: u8 = 128;
+/// All supplementary data of a document, as it is written. An encoder's values have at most as many bytes, but a
+/// prefix in another member's can stand for a long namespace in each element.
+const MAX_SUPPLEMENT_BYTES: usize = 32_768;
+
+fn write_supplement(content: &[Element]) -> String {
+    let mut xml = String::new();
+    content.iter().for_each(|child| child.write_xml(&mut xml));
+    xml
+}
+
+fn parse_supplement(xml: &str, limits: Limits) -> Option<Vec<Element>> {
+    // The parent's namespace only has to differ from every one that the content declares.
+    let xml =
+        format!("<SplmtryData xmlns=\"urn:delmora:parent\"><Envlp>{xml}</Envlp></SplmtryData>");
+    let [envelope]: [Element; 1] = parse_xml(xml.as_bytes(), limits)
+        .ok()?
+        .children
+        .try_into()
+        .ok()?;
+    Some(envelope.children)
+}
 
 fn count_required(rule: &ChildRule, is_choice: bool) -> usize {
     if is_choice { 0 } else { rule.min_count }
@@ -20,7 +41,7 @@ fn encode_element<'a>(
     element: &'a Element,
     element_type: &ElementType,
     writer: &mut ValueWriter<'a>,
-) {
+) -> Option<()> {
     match element_type {
         ElementType::Value(_) => {
             for (_, currency) in &element.attributes {
@@ -29,11 +50,13 @@ fn encode_element<'a>(
             writer.write_value(element.text.as_str());
         }
         ElementType::Any => {
-            let mut xml = String::new();
-            element
-                .children
-                .iter()
-                .for_each(|child| child.write_xml(&mut xml));
+            let xml = write_supplement(&element.children);
+            // The creditor, with any release, must get the same elements.
+            if xml.len() > MAX_SUPPLEMENT_BYTES
+                || parse_supplement(&xml, Limits::MESSAGE)? != element.children
+            {
+                return None;
+            }
             writer.write_value(xml);
         }
         ElementType::Complex { rules, is_choice } => {
@@ -45,17 +68,19 @@ fn encode_element<'a>(
                         writer.write_bits(child.is_some().into(), 1);
                     }
                     let Some(child) = child else { break };
-                    encode_element(child, rule.get_type(), writer);
+                    encode_element(child, rule.get_type(), writer)?;
                 }
             }
         }
     }
+    Some(())
 }
 
 fn decode_element(
     name: &'static str,
     element_type: &ElementType,
     reader: &mut ValueReader<'_>,
+    supplement_bytes: &mut usize,
 ) -> Option<Element> {
     let mut element = Element {
         name: name.into(),
@@ -69,12 +94,11 @@ fn decode_element(
             element.text = reader.read_value()?.into();
         }
         ElementType::Any => {
-            // The parent's namespace only has to differ from every one that the content declares.
-            let xml = format!(
-                "<parent xmlns=\"urn:delmora:parent\">{}</parent>",
-                reader.read_value()?
-            );
-            element.children = parse_xml(xml.as_bytes()).ok()?.children;
+            element.children = parse_supplement(&reader.read_value()?, Limits::DETAILS)?;
+            *supplement_bytes += write_supplement(&element.children).len();
+            if *supplement_bytes > MAX_SUPPLEMENT_BYTES {
+                return None;
+            }
         }
         ElementType::Complex { rules, is_choice } => {
             for rule in rules {
@@ -82,9 +106,12 @@ fn decode_element(
                     if index >= count_required(rule, *is_choice) && reader.read_bits(1)? == 0 {
                         break;
                     }
-                    element
-                        .children
-                        .push(decode_element(rule.name, rule.get_type(), reader)?);
+                    element.children.push(decode_element(
+                        rule.name,
+                        rule.get_type(),
+                        reader,
+                        supplement_bytes,
+                    )?);
                 }
             }
         }
@@ -93,7 +120,7 @@ fn decode_element(
 }
 
 /// Encodes a pacs.008 or pacs.004 that is valid under its schema. Each of `known_values` takes about a byte.
-/// Returns `None` if the result would exceed `max_bytes`.
+/// Returns `None` if the result would exceed `max_bytes`, or its supplementary data could not be read again.
 pub fn encode_document(
     document: &Document,
     known_values: &[&str],
@@ -105,7 +132,7 @@ pub fn encode_document(
         version + RETURN_FLAG * u8::from(document.get_kind() == MessageKind::Return),
         8,
     );
-    encode_element(&document.root, document.get_type(), &mut writer);
+    encode_element(&document.root, document.get_type(), &mut writer)?;
     writer.finish_stream()
 }
 
@@ -116,7 +143,7 @@ pub fn decode_document(bytes: &[u8], known_values: &[&str]) -> Option<Document> 
         code @ RETURN_FLAG.. => format!("pacs.004.001.{:02}", code - RETURN_FLAG),
         version => format!("pacs.008.001.{version:02}"),
     })?;
-    let root = decode_element("Document", root_type, &mut reader)?;
+    let root = decode_element("Document", root_type, &mut reader, &mut 0)?;
     reader
         .is_finished()
         .then_some(Document { definition, root })

@@ -17,8 +17,12 @@ fn has_equal_values(left: &Element, right: &Element) -> bool {
         _ => trim_white_space(&left.text) == trim_white_space(&right.text),
     };
     has_equal_text
-        && (&left.name, &left.attributes, left.children.len())
-            == (&right.name, &right.attributes, right.children.len())
+        && (&left.name, left.get_plain_attributes(), left.children.len())
+            == (
+                &right.name,
+                right.get_plain_attributes(),
+                right.children.len(),
+            )
         && (left.children.iter().zip(&right.children))
             .all(|(left, right)| has_equal_values(left, right))
 }

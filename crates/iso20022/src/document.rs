@@ -2,7 +2,7 @@
 
 use crate::element::{Element, NAMESPACE_ATTRIBUTE};
 use crate::grammar::{ElementType, GRAMMAR};
-use crate::reader::parse_xml;
+use crate::reader::{Limits, MAX_NODE_COUNT, NODE_BYTES, parse_xml};
 use crate::validation::validate_element;
 use crate::{ParseError, Reason, ReasonCode};
 
@@ -61,11 +61,13 @@ pub struct Document {
     pub(crate) root: Element,
 }
 
-/// Moves the outermost elements of ISO's namespaces, except for business headers, to `found`.
+/// Moves the outermost elements of ISO's namespaces, except for business headers and envelopes, to `found`.
 fn collect_documents(element: Element, found: &mut Vec<(String, Element)>) {
     let namespace = element.get_attribute(NAMESPACE_ATTRIBUTE);
     match namespace.and_then(|namespace| namespace.strip_prefix(NAMESPACE_PREFIX)) {
-        Some(definition) if !definition.starts_with("head.") => {
+        Some(definition)
+            if !definition.starts_with("head.") && !definition.starts_with("nvlp.") =>
+        {
             found.push((definition.to_owned(), element))
         }
         _ => (element.children.into_iter()).for_each(|child| collect_documents(child, found)),
@@ -76,7 +78,7 @@ impl Document {
     /// Finds the one document in `bytes`, with or without a business header or an envelope.
     pub fn parse_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
         let mut found = Vec::new();
-        collect_documents(parse_xml(bytes)?, &mut found);
+        collect_documents(parse_xml(bytes, Limits::MESSAGE)?, &mut found);
         let count = found.len();
         let Ok([(definition, mut root)]) = <[_; 1]>::try_from(found) else {
             return Err(ParseError(format!(
@@ -111,6 +113,37 @@ impl Document {
                 "the Document has {count} child elements, expected 1"
             ))),
         }
+    }
+
+    /// Returns about the most memory that [`Self::parse_bytes`] needs for `byte_count` bytes.
+    pub const fn estimate_parsing_bytes(byte_count: usize) -> usize {
+        // Six bytes can add eight nodes, and UTF-16 is converted and then copied.
+        let node_count = match byte_count / 3 * 4 {
+            count @ ..MAX_NODE_COUNT => count,
+            _ => MAX_NODE_COUNT,
+        };
+        node_count * NODE_BYTES + 3 * byte_count
+    }
+
+    /// Returns about the memory that it takes.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let (node_count, text_bytes) = self.root.measure_content();
+        node_count * NODE_BYTES + text_bytes
+    }
+
+    /// Returns about the size of all transactions in compact form. Each has the header, and at most `max_bytes`.
+    pub fn estimate_compact_bytes(&self, max_bytes: usize) -> usize {
+        let name = self.get_kind().get_transaction_name();
+        let iter_sizes = |is_transaction: bool| {
+            let children = self.get_body().children.iter();
+            (children.filter(move |child| (child.name == name) == is_transaction))
+                .map(Element::measure_content)
+                .map(|(node_count, text_bytes)| node_count + text_bytes)
+        };
+        let shared_bytes: usize = iter_sizes(false).sum();
+        iter_sizes(true)
+            .map(|own_bytes| max_bytes.min(shared_bytes + own_bytes))
+            .sum()
     }
 
     pub(crate) fn from_body(definition: &'static str, body: Element) -> Self {

@@ -7,6 +7,7 @@ use quick_xml::escape::escape;
 
 /// The attribute of an element whose namespace differs from its parent's. Elements have no prefixes.
 pub(crate) const NAMESPACE_ATTRIBUTE: &str = "xmlns";
+pub(crate) const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Element {
@@ -112,6 +113,15 @@ impl Element {
         attribute.map(|(_, value)| value.as_str())
     }
 
+    /// Returns the attributes without `xsi:nil`, `xsi:type` and their declarations, which come last. The details
+    /// that release 0.5.0 wrote lack those.
+    pub fn get_plain_attributes(&self) -> &[(Cow<'static, str>, String)] {
+        let index = (self.attributes.iter()).position(|(key, value)| {
+            key.starts_with("xmlns:") && value == SCHEMA_INSTANCE_NAMESPACE
+        });
+        &self.attributes[..index.unwrap_or(self.attributes.len())]
+    }
+
     /// Returns the first descendant at `path`, such as `PmtId/UETR`.
     pub fn find_element(&self, path: &str) -> Option<&Self> {
         path.split('/').try_fold(self, |parent, name| {
@@ -128,6 +138,16 @@ impl Element {
         let attributes = (self.attributes.iter()).map(|(key, value)| key.len() + value.len());
         let children = self.children.iter().map(Self::estimate_byte_size);
         2 * self.name.len() + 5 + self.text.len() + attributes.chain(children).sum::<usize>()
+    }
+
+    /// Returns the number of elements and attributes in the subtree, and the bytes of its values.
+    pub fn measure_content(&self) -> (usize, usize) {
+        let attributes = (self.attributes.iter()).map(|(key, value)| (1, key.len() + value.len()));
+        let name_bytes = self.name.len() * usize::from(self.name.is_heap_allocated());
+        (attributes.chain(self.children.iter().map(Self::measure_content)))
+            .fold((1, name_bytes + self.text.len()), |sum, item| {
+                (sum.0 + item.0, sum.1 + item.1)
+            })
     }
 
     /// Writes the start tag and the content, so that further children can follow.

@@ -1,24 +1,69 @@
 //! Builds an element tree from the events of quick-xml, within limits and without a DTD.
 
+use std::borrow::Cow;
+
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesStart, Event};
-use quick_xml::name::{NamespaceResolver, ResolveResult};
+use quick_xml::name::{NamespaceResolver, QName, ResolveResult};
 use quick_xml::{NsReader, XmlVersion};
 
 use crate::ParseError;
-use crate::element::{Element, NAMESPACE_ATTRIBUTE, find_invalid_character, trim_white_space};
+use crate::element::{
+    Element, NAMESPACE_ATTRIBUTE, SCHEMA_INSTANCE_NAMESPACE, find_invalid_character,
+    trim_white_space,
+};
 
 const MAX_DEPTH: usize = 40;
-const MAX_NODE_COUNT: usize = 1_000_000;
-const MAX_ATTRIBUTE_COUNT: usize = 32;
-const MAX_NAMESPACE_BYTES: usize = 256;
-/// Its attributes, such as `schemaLocation`, are hints for validators and no values.
-const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
+/// A node takes about [`NODE_BYTES`] of memory, without its text.
+pub(crate) const MAX_NODE_COUNT: usize = 2_000_000;
+pub(crate) const NODE_BYTES: usize = size_of::<Element>();
+/// A vector that grows needs its memory twice.
+const MAX_CHILD_COUNT: usize = 50_000;
+/// No element may be in these, since elements are written without prefixes.
+const RESERVED_NAMESPACES: [&str; 2] = [
+    "http://www.w3.org/XML/1998/namespace",
+    "http://www.w3.org/2000/xmlns/",
+];
+
+/// What a source may contain.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    max_node_count: usize,
+    max_attribute_count: usize,
+    max_name_bytes: usize,
+    /// Before its references are resolved.
+    max_namespace_bytes: usize,
+    /// Whether an attribute that repeats another's expanded name is dropped, and no error.
+    drops_duplicates: bool,
+}
+
+impl Limits {
+    /// For a bank's message. Every release reads supplementary data that is written within these.
+    pub const MESSAGE: Self = Self {
+        max_node_count: MAX_NODE_COUNT,
+        max_attribute_count: 32,
+        max_name_bytes: 256,
+        max_namespace_bytes: 256,
+        drops_duplicates: false,
+    };
+    /// For the supplementary data on the chain. Release 0.5.0 wrote a declaration for each attribute and for
+    /// the element, and up to six bytes for each of a namespace.
+    pub const DETAILS: Self = Self {
+        max_node_count: 16_384,
+        max_attribute_count: 2 * Self::MESSAGE.max_attribute_count + 1,
+        max_name_bytes: usize::MAX,
+        max_namespace_bytes: 6 * Self::MESSAGE.max_namespace_bytes,
+        drops_duplicates: true,
+    };
+}
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 /// Accepts the ASCII subset of XML's names, which holds all of ISO 20022.
-fn check_name(name: &str) -> Result<&str> {
+fn check_name<'a>(name: &'a str, limits: &Limits) -> Result<&'a str> {
+    if name.len() > limits.max_name_bytes {
+        return Err(format!("a name has more than {} bytes", limits.max_name_bytes).into());
+    }
     let is_valid = name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
         && (name.bytes())
             .all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.'));
@@ -45,16 +90,118 @@ fn get_namespace(result: ResolveResult<'_>) -> Result<&str> {
     }
 }
 
-fn decode_namespace(namespace: &str) -> Result<String> {
-    if namespace.len() > MAX_NAMESPACE_BYTES {
-        return Err(format!("a namespace has more than {MAX_NAMESPACE_BYTES} bytes").into());
+fn decode_namespace(namespace: &str, limits: &Limits) -> Result<String> {
+    let limit = limits.max_namespace_bytes;
+    if namespace.len() > limit {
+        return Err(format!("a namespace has more than {limit} bytes").into());
     }
     let decoded = quick_xml::escape::unescape(namespace)?;
     check_characters(&decoded).map(|()| decoded.into_owned())
 }
 
-#[derive(Default)]
+fn declare_prefix(element: &mut Element, prefix: &str, namespace: &str) {
+    let declaration = format!("{NAMESPACE_ATTRIBUTE}:{prefix}");
+    if element.get_attribute(&declaration).is_none() {
+        (element.attributes).push((declaration.into(), namespace.to_owned()));
+    }
+}
+
+/// An attribute that declares no namespace.
+struct Attribute {
+    /// With its prefix.
+    key: String,
+    namespace: String,
+    value: String,
+}
+
+impl Attribute {
+    fn get_expanded_name(&self) -> (&str, &str) {
+        let name = self
+            .key
+            .split_once(':')
+            .map_or(&*self.key, |(_, name)| name);
+        (&self.namespace, name)
+    }
+}
+
+fn read_attributes(
+    start: &BytesStart<'_>,
+    resolver: &NamespaceResolver,
+    limits: &Limits,
+) -> Result<Vec<Attribute>> {
+    let (mut attributes, limit) = (Vec::<Attribute>::new(), limits.max_attribute_count);
+    for (index, attribute) in start.attributes().enumerate() {
+        let attribute = attribute?;
+        if index >= limit {
+            return Err(format!("an element has more than {limit} attributes").into());
+        }
+        if attribute.key.as_namespace_binding().is_some() {
+            continue;
+        }
+        let (namespace, name) = resolver.resolve_attribute(attribute.key);
+        check_name(name.into_inner(), limits)?;
+        if let Some(prefix) = attribute.key.prefix() {
+            check_name(prefix.into_inner(), limits)?;
+        }
+        let attribute = Attribute {
+            key: attribute.key.0.to_owned(),
+            namespace: decode_namespace(get_namespace(namespace)?, limits)?,
+            value: (attribute.normalized_value(XmlVersion::Implicit1_0)?).into_owned(),
+        };
+        check_characters(&attribute.value)?;
+        if attribute.key.contains(':') {
+            check_binding(&attribute.key, &attribute.namespace)?;
+        }
+        if (attributes.iter())
+            .all(|other| other.get_expanded_name() != attribute.get_expanded_name())
+        {
+            attributes.push(attribute);
+        } else if !limits.drops_duplicates {
+            let key = attribute.key;
+            return Err(
+                format!("the attribute {key:.40?} repeats another of its namespace").into(),
+            );
+        }
+    }
+    Ok(attributes)
+}
+
+/// Fails unless the prefix of `name` can be declared for `namespace`.
+fn check_binding(name: &str, namespace: &str) -> Result<()> {
+    match name.starts_with("xml:")
+        || !namespace.is_empty() && !RESERVED_NAMESPACES.contains(&namespace)
+    {
+        true => Ok(()),
+        false => Err(format!("the prefix of {name:.40?} has a reserved namespace").into()),
+    }
+}
+
+/// The value of `xsi:type` is a name. Declares its prefix on `element`, which is in `element_namespace`.
+fn bind_type_name(
+    element: &mut Element,
+    element_namespace: &str,
+    resolver: &NamespaceResolver,
+    limits: &Limits,
+) -> Result<()> {
+    let index = element.attributes.len() - 1;
+    let mut name = trim_white_space(&element.attributes[index].1).to_owned();
+    let namespace = get_namespace(resolver.resolve_element(QName(&name)).0)?;
+    if !name.contains(':') {
+        if namespace == element_namespace {
+            return Ok(());
+        }
+        name.insert_str(0, "default-namespace:");
+    }
+    let namespace = decode_namespace(namespace, limits)?;
+    check_binding(&name, &namespace)?;
+    let (prefix, _) = name.split_once(':').expect("it has a prefix");
+    declare_prefix(element, check_name(prefix, limits)?, &namespace);
+    element.attributes[index].1 = name;
+    Ok(())
+}
+
 struct TreeBuilder {
+    limits: Limits,
     /// Each open element, with the index of its namespace in `namespaces`.
     open_elements: Vec<(Element, usize)>,
     namespaces: Vec<String>,
@@ -63,6 +210,12 @@ struct TreeBuilder {
 }
 
 impl TreeBuilder {
+    /// Returns whether the next element is content of `SplmtryData/Envlp`.
+    fn is_in_supplement(&self) -> bool {
+        (self.open_elements.windows(2))
+            .any(|pair| pair[0].0.name == "SplmtryData" && pair[1].0.name == "Envlp")
+    }
+
     fn open_element(&mut self, start: &BytesStart<'_>, resolver: &NamespaceResolver) -> Result<()> {
         if self.root.is_some() {
             return Err("there is a second root element".into());
@@ -71,51 +224,63 @@ impl TreeBuilder {
             return Err(format!("elements are nested deeper than {MAX_DEPTH}").into());
         }
         let (namespace, name) = resolver.resolve_element(start.name());
-        let namespace = get_namespace(namespace)?;
+        let (namespace, limits) = (get_namespace(namespace)?, &self.limits);
         let mut element = Element {
-            name: check_name(name.into_inner())?.into(),
+            name: check_name(name.into_inner(), limits)?.into(),
             ..Element::default()
         };
-        let namespace_index = match self.open_elements.last() {
-            Some(&(_, index)) if self.namespaces[index] == namespace => index,
-            _ => {
-                element = element.with_attribute(NAMESPACE_ATTRIBUTE, decode_namespace(namespace)?);
-                self.namespaces.push(namespace.to_owned());
-                self.namespaces.len() - 1
+        match self.open_elements.last() {
+            Some((parent, _)) if parent.children.len() >= MAX_CHILD_COUNT => {
+                return Err(format!("an element has more than {MAX_CHILD_COUNT} children").into());
             }
-        };
-        for (index, attribute) in start.attributes().enumerate() {
-            let attribute = attribute?;
-            if index >= MAX_ATTRIBUTE_COUNT {
-                return Err(
-                    format!("an element has more than {MAX_ATTRIBUTE_COUNT} attributes").into(),
-                );
-            }
-            if attribute.key.as_namespace_binding().is_some() {
-                continue;
-            }
-            let (namespace, name) = resolver.resolve_attribute(attribute.key);
-            let namespace = get_namespace(namespace)?;
-            if namespace == SCHEMA_INSTANCE_NAMESPACE {
-                continue;
-            }
-            check_name(name.into_inner())?;
-            if let Some(prefix) = attribute.key.prefix() {
-                let declaration =
-                    format!("{NAMESPACE_ATTRIBUTE}:{}", check_name(prefix.into_inner())?);
-                if element.get_attribute(&declaration).is_none() {
-                    (element.attributes).push((declaration.into(), decode_namespace(namespace)?));
-                }
-            }
-            let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
-            check_characters(&value)?;
-            (element.attributes).push((attribute.key.0.to_owned().into(), value.into_owned()));
+            Some(&(_, index)) => self.namespaces.truncate(index + 1),
+            None => {}
         }
-        self.node_count += 1 + element.attributes.len();
-        if self.node_count > MAX_NODE_COUNT {
-            return Err(
-                format!("there are more than {MAX_NODE_COUNT} elements and attributes").into(),
-            );
+        if self
+            .namespaces
+            .last()
+            .is_none_or(|parent| parent != namespace)
+        {
+            let decoded = decode_namespace(namespace, limits)?;
+            if RESERVED_NAMESPACES.contains(&&*decoded) {
+                return Err(format!("an element is in the reserved namespace {decoded}").into());
+            }
+            element = element.with_attribute(NAMESPACE_ATTRIBUTE, decoded);
+            self.namespaces.push(namespace.to_owned());
+        }
+        let namespace_index = self.namespaces.len() - 1;
+        let mut attributes = read_attributes(start, resolver, limits)?;
+        attributes.sort_by_key(|attribute| attribute.namespace == SCHEMA_INSTANCE_NAMESPACE);
+        for attribute in attributes {
+            let (is_hint, is_type) = match attribute.get_expanded_name() {
+                // ISO's own elements have one type and are not nillable.
+                (SCHEMA_INSTANCE_NAMESPACE, name @ ("nil" | "type")) => {
+                    (!self.is_in_supplement(), name == "type")
+                }
+                (namespace, _) => (namespace == SCHEMA_INSTANCE_NAMESPACE, false),
+            };
+            if is_hint {
+                continue;
+            }
+            if let Some((prefix, _)) = attribute.key.split_once(':') {
+                declare_prefix(&mut element, prefix, &attribute.namespace);
+            }
+            (element.attributes).push((attribute.key.into(), attribute.value));
+            if is_type {
+                bind_type_name(&mut element, namespace, resolver, limits)?;
+            }
+        }
+        element.attributes.shrink_to_fit();
+        // A namespace is copied to each element that uses it, so its length counts.
+        let count_nodes =
+            |(key, value): &(Cow<'_, str>, String)| match key.starts_with(NAMESPACE_ATTRIBUTE) {
+                true => 1 + (value.len() + key.len()) / (NODE_BYTES / 2),
+                false => 1,
+            };
+        self.node_count += 1 + element.attributes.iter().map(count_nodes).sum::<usize>();
+        let limit = limits.max_node_count;
+        if self.node_count > limit {
+            return Err(format!("there are more than {limit} elements and attributes").into());
         }
         self.open_elements.push((element, namespace_index));
         Ok(())
@@ -143,6 +308,7 @@ impl TreeBuilder {
             element.text = Default::default();
         }
         check_characters(&element.text)?;
+        element.children.shrink_to_fit();
         match self.open_elements.last_mut() {
             Some((parent, _)) => parent.children.push(element),
             None => self.root = Some(element),
@@ -151,8 +317,14 @@ impl TreeBuilder {
     }
 }
 
-fn build_tree(reader: &mut NsReader<&[u8]>, is_ascii: bool) -> Result<Element> {
-    let mut builder = TreeBuilder::default();
+fn build_tree(reader: &mut NsReader<&[u8]>, is_ascii: bool, limits: Limits) -> Result<Element> {
+    let mut builder = TreeBuilder {
+        limits,
+        open_elements: Vec::new(),
+        namespaces: Vec::new(),
+        root: None,
+        node_count: 0,
+    };
     loop {
         match reader.read_event()? {
             Event::Start(start) => builder.open_element(&start, reader.resolver())?,
@@ -195,7 +367,7 @@ fn build_tree(reader: &mut NsReader<&[u8]>, is_ascii: bool) -> Result<Element> {
 }
 
 /// Returns the root element of UTF-8, or of UTF-16 with a byte order mark.
-pub(crate) fn parse_xml(bytes: &[u8]) -> std::result::Result<Element, ParseError> {
+pub(crate) fn parse_xml(bytes: &[u8], limits: Limits) -> std::result::Result<Element, ParseError> {
     let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
     if has_errors {
         return Err(ParseError(format!(
@@ -204,7 +376,7 @@ pub(crate) fn parse_xml(bytes: &[u8]) -> std::result::Result<Element, ParseError
         )));
     }
     let mut reader = NsReader::from_str(&text);
-    build_tree(&mut reader, text.is_ascii()).map_err(|error| {
+    build_tree(&mut reader, text.is_ascii(), limits).map_err(|error| {
         let read_bytes = text.bytes().take(reader.buffer_position() as usize);
         let line = 1 + read_bytes.filter(|byte| *byte == b'\n').count();
         ParseError(format!("invalid XML in line {line}: {error}"))

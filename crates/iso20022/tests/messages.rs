@@ -184,7 +184,7 @@ fn input_that_is_not_one_document_is_an_error() {
         (SIMPLE.replace("</Dbtr>", "</Cdtr>"), "line 22"),
         (
             format!("<a>{}</a>", "<b/>".repeat(1_000_000)),
-            "more than 1000000",
+            "more than 50000 children",
         ),
     ] {
         let error = Message::parse_bytes(xml.as_bytes())

@@ -1,0 +1,125 @@
+//! `SplmtryData`, which is any XML: from a bank, from release 0.5.0, and from a hostile member.
+
+use delmora_iso20022::{Document, Message, decode_document, encode_document};
+
+const SIMPLE: &str = include_str!("../../../examples/gateway/pacs.008.xml");
+const XSI: &str = r#"xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance""#;
+const PLACEHOLDER: &str = r#"<a xmlns="urn:x"></a>"#;
+
+/// `declarations` go on `Envlp`.
+fn build_xml(declarations: &str, content: &str, count: usize) -> String {
+    let supplement = format!("<SplmtryData><Envlp {declarations}>{content}</Envlp></SplmtryData>");
+    SIMPLE.replace(
+        "</RmtInf>",
+        &format!("</RmtInf>{}", supplement.repeat(count)),
+    )
+}
+
+fn parse_valid(xml: &str) -> Message {
+    let message = Message::parse_bytes(xml.as_bytes()).unwrap();
+    assert_eq!(message.rejection, None);
+    message
+}
+
+/// Returns the document of details whose writer has put `content` into each of `count` envelopes.
+fn decode_content(content: &str, count: usize) -> Option<Document> {
+    let message = parse_valid(&build_xml("", PLACEHOLDER, count));
+    let bytes = encode_document(message.get_document(), &[PLACEHOLDER], 4_096).unwrap();
+    decode_document(&bytes, &[content])
+}
+
+fn repeat_prefixes(count: usize, template: &str) -> String {
+    String::from_iter((0..count).map(|index| template.replace('#', &index.to_string())))
+}
+
+#[test]
+fn a_prefix_cannot_multiply_the_size_of_details() {
+    let build_content = |count| {
+        format!(
+            r#"<r xmlns:x="{}">{}</r>"#,
+            "'".repeat(256),
+            "<x:a/>".repeat(count)
+        )
+    };
+    assert!(decode_content(&build_content(10), 2).is_some());
+    assert_eq!(decode_content(&build_content(10), 3), None);
+    assert_eq!(decode_content(&build_content(400), 1), None);
+}
+
+#[test]
+fn only_content_that_every_release_reads_is_encoded() {
+    let encode_content = |declarations: &str, content: &str| {
+        encode_document(
+            parse_valid(&build_xml(declarations, content, 1)).get_document(),
+            &[],
+            4_096,
+        )
+    };
+    for (count, is_encoded) in [(15, true), (16, false)] {
+        let content = format!(
+            r#"<a xmlns="urn:x"{}/>"#,
+            repeat_prefixes(count, r#" p#:a="1""#)
+        );
+        let declarations = repeat_prefixes(count, r#" xmlns:p#="urn:p#""#);
+        assert_eq!(
+            encode_content(&declarations, &content).is_some(),
+            is_encoded
+        );
+    }
+    for namespace in ["'".repeat(100), "urn:delmora:parent".into()] {
+        assert_eq!(
+            encode_content("", &format!(r#"<a xmlns="{namespace}"/>"#)),
+            None
+        );
+    }
+}
+
+#[test]
+fn all_content_that_release_0_5_0_wrote_is_read() {
+    let attributes = repeat_prefixes(32, r#" xmlns:p#="urn:p#" p#:a="1""#);
+    for content in [
+        format!(r#"<a xmlns="urn:x"{attributes}></a>"#),
+        format!(r#"<a xmlns="{}"></a>"#, "&apos;".repeat(256)),
+        format!(r#"<{0} xmlns="urn:x"></{0}>"#, "a".repeat(2_000)),
+        format!(r#"<a xmlns="urn:x">{}</a>"#, "<b></b>".repeat(4_500)),
+    ] {
+        assert!(
+            decode_content(&content, 1)
+                .unwrap()
+                .write_xml()
+                .contains(&content)
+        );
+    }
+}
+
+#[test]
+fn no_document_breaks_the_rules_of_namespaces() {
+    let repeated = r#"<a xmlns="urn:x" xmlns:p="urn:p" p:a="1" xmlns:q="urn:p" q:a="2"></a>"#;
+    let error = Message::parse_bytes(build_xml("", repeated, 1).as_bytes()).unwrap_err();
+    assert!(error.0.contains("repeats another"), "{error}");
+    let xml = decode_content(repeated, 1).unwrap().write_xml();
+    assert!(
+        xml.contains(r#"<a xmlns="urn:x" xmlns:p="urn:p" p:a="1"></a>"#),
+        "{xml}"
+    );
+    assert_eq!(decode_content("<xml:a/>", 1), None);
+}
+
+#[test]
+fn nil_and_type_arrive_and_leave_a_payment_the_same() {
+    let declarations = format!(r#"{XSI} xmlns:t="urn:t" xmlns:e="urn:e""#);
+    let content = r#"<a xmlns="urn:x" xsi:type="t:A" id="1" xsi:schemaLocation="a b"><b xsi:nil="true"/><e:c xsi:type="C"/></a>"#;
+    let message = parse_valid(&build_xml(&declarations, content, 1));
+    let bytes = encode_document(message.get_document(), &[], 4_096).unwrap();
+    let xml = decode_document(&bytes, &[]).unwrap().write_xml();
+    for expected in [
+        format!(r#"<a xmlns="urn:x" id="1" {XSI} xsi:type="t:A" xmlns:t="urn:t">"#),
+        format!(r#"<b {XSI} xsi:nil="true">"#),
+        r#"xsi:type="default-namespace:C" xmlns:default-namespace="urn:x">"#.into(),
+    ] {
+        assert!(xml.contains(&expected), "{xml}");
+    }
+    let paid_by_0_5_0 = r#"<a xmlns="urn:x" id="1"><b></b><c xmlns="urn:e"></c></a>"#;
+    let paid = Message::from_document(decode_content(paid_by_0_5_0, 1).unwrap()).unwrap();
+    assert!(message.has_same_transaction(0, &paid));
+}
