@@ -12,6 +12,7 @@ mod quota;
 mod run;
 mod run_list;
 mod selection;
+mod signers;
 mod window;
 
 pub use backlog::{

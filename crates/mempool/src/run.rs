@@ -5,11 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use delmora_types::{
-    Batch, Hash, IdRange, MemberId, Result, Transfer, TransferRef, UnsignedBundle, WireItem,
+    Batch, Configuration, Hash, IdRange, MemberId, PublicKey, Result, Transfer, TransferRef,
+    UnsignedBundle, WireItem,
 };
 
 use crate::Selection;
 use crate::quota::Charge;
+use crate::signers::Signers;
 
 /// Up to [`Run::MAX_TRANSFERS`] transfers of one debtor: those of one bundle with ascending indexes, or
 /// singly signed ones. It owns its wire bytes, so it pins no request body. Cheap to clone.
@@ -22,6 +24,7 @@ struct Contents {
     ids: IdRange,
     /// The member's quota counts the run until its last clone is dropped.
     charge: OnceLock<Charge>,
+    signers: OnceLock<Option<Signers>>,
 }
 
 impl Run {
@@ -33,12 +36,17 @@ impl Run {
     pub const TRANSFER_OVERHEAD_BYTES: usize = 200;
 
     fn from_batch(batch: Batch) -> Self {
+        Self::with_signers(batch, OnceLock::new())
+    }
+
+    fn with_signers(batch: Batch, signers: OnceLock<Option<Signers>>) -> Self {
         let (member, _, ids) = (batch.iter_member_ids().next()).expect("a run has a transfer");
         Self(Arc::new(Contents {
             member,
             ids,
             batch,
             charge: OnceLock::new(),
+            signers,
         }))
     }
 
@@ -88,12 +96,17 @@ impl Run {
         }
         let transfers = selection.iter().map(|index| self.get_transfer(index));
         let transfers = Vec::from_iter(transfers.map(TransferRef::to_transfer));
-        Self::from_batch(Batch::from_transfers(&transfers).expect("the selection has an index"))
+        let batch = Batch::from_transfers(&transfers).expect("the selection has an index");
+        let signers = (self.get_signers()).map(|signers| signers.extract_selection(selection));
+        Self::with_signers(
+            batch,
+            signers.map_or_else(OnceLock::new, |signers| Some(signers).into()),
+        )
     }
 
     /// Returns a copy that keeps no quota charged.
     pub fn to_uncharged(&self) -> Self {
-        Self::from_batch(self.0.batch.clone())
+        Self::with_signers(self.0.batch.clone(), self.0.signers.clone())
     }
 
     /// Returns this run with `charge`. If it has a charge already, the result is a copy.
@@ -102,6 +115,21 @@ impl Run {
             Ok(()) => self.clone(),
             Err(charge) => self.to_uncharged().with_charge(charge),
         }
+    }
+
+    fn get_signers(&self) -> Option<&Signers> {
+        self.0.signers.get()?.as_ref()
+    }
+
+    /// Records the keys of the transfers in `valid`, which are valid under `configuration`, unless an
+    /// earlier call has.
+    pub(crate) fn record_signers(&self, valid: Selection, configuration: &Configuration) {
+        (self.0.signers).get_or_init(|| Signers::new(self, valid, configuration));
+    }
+
+    /// Returns the key that has signed the transfer at `index`, if that is recorded.
+    pub(crate) fn find_signer(&self, index: usize) -> Option<PublicKey> {
+        self.get_signers()?.find_key(index)
     }
 
     /// Returns the debtor of all its transfers.

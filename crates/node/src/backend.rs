@@ -13,7 +13,6 @@ use delmora_storage::{IoPriority, LedgerReader, Locator};
 use delmora_types::api::{
     BlockSummary, Health, PeerStatus, SlotTrace, StatementPage, Status, ValidatorState,
 };
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::parallel::run_serially;
 use delmora_types::{
@@ -312,7 +311,7 @@ impl Submitter for RuntimeBackend {
     }
 
     fn get_clock_ms(&self) -> u64 {
-        get_unix_time_ms().saturating_add_signed(self.state.core.lock().report.clock_offset_ms)
+        self.state.core.lock().get_clock_ms()
     }
 
     fn get_seal_times_ms(&self) -> Vec<u64> {

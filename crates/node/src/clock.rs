@@ -13,7 +13,7 @@ use self::tests::read_clock_after_suspend as clock_gettime;
 
 /// Returns the time since the host started. Unlike `Instant` it includes a suspend, which would
 /// otherwise look like a forward step of the wall clock.
-fn get_uptime() -> Duration {
+pub(crate) fn get_uptime() -> Duration {
     let time = clock_gettime(ClockId::CLOCK_BOOTTIME);
     time.expect("Linux has CLOCK_BOOTTIME").into()
 }

@@ -356,7 +356,7 @@ impl ConsensusLoop {
         self.replica.handle_input(now, report);
         let report = Input::DiskFailureReported(is_disk_failing(&self.state));
         self.replica.handle_input(now, report);
-        let snapshot = CoreSnapshot::new(&self.replica);
+        let snapshot = CoreSnapshot::new(&self.replica, now);
         if has_become_ready {
             self.is_ready = true;
             self.sinks.api.set_ready();

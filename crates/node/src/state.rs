@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use delmora_core::{Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report};
+use delmora_core::{Committee, Event, Footprint, Membership, Now, Replica, ReplyCredits, Report};
 use delmora_storage::LedgerReader;
 use delmora_types::{ChainLink, Genesis, ValidatorIndex};
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
 
+use crate::clock::get_uptime;
 use crate::disk_health::DiskHealth;
 use crate::node_state::NodeState;
 
@@ -25,18 +26,29 @@ pub(crate) struct CoreSnapshot {
     pub footprint: Footprint,
     pub event_counts: Vec<(Event, u64)>,
     pub seal_times_ms: Vec<u64>,
+    /// The core's clock minus the host's uptime. A step of the wall clock does not change it.
+    uptime_offset_ms: i64,
 }
 
 impl CoreSnapshot {
-    pub fn new(replica: &Replica) -> Self {
+    /// `now` is the time of the last input of `replica`.
+    pub fn new(replica: &Replica, now: Now) -> Self {
+        let report = replica.get_report();
+        let clock_ms = now.wall_ms.saturating_add_signed(report.clock_offset_ms);
         Self {
-            report: replica.get_report(),
+            uptime_offset_ms: clock_ms.wrapping_sub(now.monotonic_ms) as i64,
+            report,
             footprint: replica.get_footprint(),
             seal_times_ms: replica.iter_seal_times_ms().take(SEAL_TIME_COUNT).collect(),
             event_counts: Event::iter()
                 .map(|event| (event, replica.get_event_count(event)))
                 .collect(),
         }
+    }
+
+    /// Returns the core's clock at the present time.
+    pub fn get_clock_ms(&self) -> u64 {
+        (get_uptime().as_millis() as u64).saturating_add_signed(self.uptime_offset_ms)
     }
 }
 

@@ -92,6 +92,7 @@ impl Validator {
         let (inbox, commands) = Inbox::new();
 
         let clock = Clock::new();
+        let start_time = clock.get_now();
         let Recovered {
             replica,
             wal,
@@ -102,7 +103,7 @@ impl Validator {
             &directory,
             &ledger,
             WalOptions::default(),
-            clock.get_now(),
+            start_time,
             |_| {},
         )?;
         let tip = ledger.get_reader().get_state().get_link();
@@ -114,7 +115,7 @@ impl Validator {
             tip,
             replica.get_membership().clone(),
         ));
-        *state.core.lock() = CoreSnapshot::new(&replica);
+        *state.core.lock() = CoreSnapshot::new(&replica, start_time);
 
         let mut threads = Threads::default();
 

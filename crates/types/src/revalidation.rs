@@ -1,11 +1,23 @@
 //! Which transfers stay valid from one configuration to another (S2).
 
-use crate::{Configuration, GenesisVerifier, MemberId, MemberInfo, TransferRef, Verifier};
+use crate::{
+    Configuration, GenesisVerifier, MemberId, MemberInfo, PublicKey, TransferRef, Verifier,
+};
 
 impl Configuration {
     /// Returns whether every signature of `member` that is valid under `verified` is valid here.
     pub fn keeps_signer(&self, member: MemberId, verified: &Self) -> bool {
         self.infer_signature_validity(member, verified) == Some(true)
+    }
+
+    /// Returns whether `key` can sign a transfer of `member`.
+    pub fn accepts_key(&self, member: MemberId, key: PublicKey) -> bool {
+        (self.find_member(member)).is_some_and(|info| !info.is_suspended && info.has_key(key))
+    }
+
+    /// Returns whether `transfer` is valid here, apart from its debtor's signature.
+    pub fn accepts_fields(&self, transfer: TransferRef<'_>) -> bool {
+        self.can_decode(transfer) && self.find_member(transfer.get_creditor_member()).is_some()
     }
 
     /// Returns `None` if it depends on which of the member's two keys under `verified` has signed.
@@ -44,10 +56,8 @@ impl Configuration {
         let transfers = (self.get_number() != verified.get_number()).then_some(transfers);
         for (index, transfer) in transfers.into_iter().flatten().enumerate() {
             let debtor = transfer.get_debtor_member();
-            let has_valid_fields = self.can_decode(transfer)
-                && self.find_member(transfer.get_creditor_member()).is_some();
             match (
-                has_valid_fields,
+                self.accepts_fields(transfer),
                 self.infer_signature_validity(debtor, verified),
             ) {
                 (true, Some(true)) => {}

@@ -64,6 +64,17 @@ impl GenesisVerifier {
         &self.configuration
     }
 
+    /// Appends the message that the debtor of `transfer` signs to `buffer`, and returns the signature.
+    fn append_message(&self, transfer: TransferRef<'_>, buffer: &mut Vec<u8>) -> Signature {
+        if let Some(bundle) = transfer.get_bundle() {
+            buffer.extend(bundle.build_signed_message(&self.configuration.get_network_id()));
+            return bundle.signature;
+        }
+        buffer.extend_from_slice(&self.transfer_prefix);
+        buffer.extend_from_slice(transfer.get_body());
+        transfer.get_signature()
+    }
+
     /// Returns `None` if a signer, debtor or creditor is not in the configuration.
     fn verify_known_signers(
         &self,
@@ -86,20 +97,11 @@ impl GenesisVerifier {
         }
         let (mut signatures, mut buffer) = (Vec::new(), Vec::new());
         for transfer in transfers {
-            self.configuration
-                .find_member(transfer.get_creditor_member())
-                .filter(|_| self.configuration.can_decode(*transfer))?;
+            self.configuration.accepts_fields(*transfer).then_some(())?;
         }
         for transfer in iter_distinct_signatures(transfers) {
             let start = buffer.len();
-            let signature = if let Some(bundle) = transfer.get_bundle() {
-                buffer.extend(bundle.build_signed_message(&self.configuration.get_network_id()));
-                bundle.signature
-            } else {
-                buffer.extend_from_slice(&self.transfer_prefix);
-                buffer.extend_from_slice(transfer.get_body());
-                transfer.get_signature()
-            };
+            let signature = self.append_message(transfer, &mut buffer);
             signatures.push((transfer.get_debtor_member(), start..buffer.len(), signature));
         }
         items.reserve(signatures.len());
@@ -141,6 +143,40 @@ fn verify_with_either_key(items: &[SignedMessage<'_>], previous_key: &PublicKey)
         backend.verify_all(items) || backend.verify_all(&Vec::from_iter(with_previous_key))
     };
     verify_with_one_key(items) || (items.len() > 1 && items.chunks(1).all(verify_with_one_key))
+}
+
+impl Configuration {
+    /// Returns the indexes of the `transfers` that their debtor's previous key has signed. They must be
+    /// valid here, and be single transfers of one debtor or be of one bundle.
+    pub fn list_previous_key_transfers(&self, transfers: &[TransferRef<'_>]) -> Vec<usize> {
+        let debtor =
+            (transfers.first()).and_then(|first| self.find_member(first.get_debtor_member()));
+        let Some((debtor, previous_key)) = debtor.zip(debtor.and_then(|info| info.previous_key))
+        else {
+            return Vec::new();
+        };
+        let verifier = GenesisVerifier::new(self);
+        let messages = Vec::from_iter(iter_distinct_signatures(transfers).map(|transfer| {
+            let mut message = Vec::new();
+            (verifier.append_message(transfer, &mut message), message)
+        }));
+        let has_signed = |public_key, messages: &[(Signature, Vec<u8>)]| {
+            let items = messages.iter().map(|(signature, message)| SignedMessage {
+                public_key,
+                message,
+                signature: *signature,
+            });
+            Backend::detect_fastest().verify_all(&Vec::from_iter(items))
+        };
+        if has_signed(&debtor.public_key, &messages) {
+            Vec::new()
+        } else if messages.len() == 1 || has_signed(&previous_key, &messages) {
+            Vec::from_iter(0..transfers.len())
+        } else {
+            let is_previous = |index: &usize| has_signed(&previous_key, &messages[*index..=*index]);
+            (0..messages.len()).filter(is_previous).collect()
+        }
+    }
 }
 
 impl Verifier for GenesisVerifier {

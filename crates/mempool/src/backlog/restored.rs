@@ -1,18 +1,19 @@
 //! Collects an origin's pending transfers from the WAL, which has a copy from each renewal.
 
-use ahash::HashMap;
+use ahash::HashSet;
 use delmora_types::{ChainState, Transfer};
 
 use super::queued::get_valid_range_ms;
 use crate::body_id::{BodyId, to_body_id};
 use crate::{Run, Selection};
 
-/// One copy of each body that a later block can still apply.
+/// Each body that a later block can still apply, once for each of its signatures. Which key stays
+/// valid is not known yet.
 #[derive(Default)]
 pub struct RestoredTransfers {
     /// With their deadlines, in the order of their first records.
     transfers: Vec<(u64, Transfer)>,
-    indexes: HashMap<BodyId, usize>,
+    copies: HashSet<(BodyId, [u8; 64])>,
 }
 
 impl RestoredTransfers {
@@ -25,11 +26,10 @@ impl RestoredTransfers {
                 continue;
             }
             let id = to_body_id(&run.get_body_hashes()[index]);
-            let index = *self.indexes.entry(id).or_insert(self.transfers.len());
-            match self.transfers.get_mut(index) {
-                // The earlier copy may have the signature of a replaced key.
-                Some((_, earlier)) => *earlier = transfer.to_transfer(),
-                None => self.transfers.push((deadline_ms, transfer.to_transfer())),
+            let signature = (transfer.get_bundle())
+                .map_or_else(|| transfer.get_signature(), |bundle| bundle.signature);
+            if self.copies.insert((id, signature.0)) {
+                self.transfers.push((deadline_ms, transfer.to_transfer()));
             }
         }
     }

@@ -296,10 +296,22 @@ pub(super) fn select_invalid(
 ) -> Selection {
     let mut invalid = Selection::default();
     if other.get_number() != verified.get_number() {
-        let indexes = Vec::from_iter(queued.get_selection().iter());
-        let transfers = indexes.iter().map(|index| queued.run.get_transfer(*index));
+        let (run, mut unknown_indexes) = (&queued.run, Vec::new());
+        invalid = queued
+            .get_selection()
+            .filter(|index| match run.find_signer(index) {
+                Some(key) => {
+                    !other.accepts_key(run.get_member(), key)
+                        || !other.accepts_fields(run.get_transfer(index))
+                }
+                None => {
+                    unknown_indexes.push(index);
+                    false
+                }
+            });
+        let transfers = unknown_indexes.iter().map(|index| run.get_transfer(*index));
         (other.iter_invalid_transfers(transfers, verified))
-            .for_each(|position| invalid.insert(indexes[position]));
+            .for_each(|position| invalid.insert(unknown_indexes[position]));
     }
     invalid
 }

@@ -24,25 +24,48 @@ fn has_same_signature(left: TransferRef<'_>, right: TransferRef<'_>) -> bool {
     left.get_bundle() == right.get_bundle() && left.as_bytes() == right.as_bytes()
 }
 
+/// Returns whether a pending copy of a body stays valid for as long as the submitted one. Otherwise
+/// the retirement of its key would drop a transfer whose submission was signed with a valid one.
+fn outlasts_copy(pending: (&Run, usize), submitted: (&Run, usize), tip: &ChainState) -> bool {
+    let [pending_key, submitted_key] =
+        [pending, submitted].map(|(run, index)| run.find_signer(index));
+    let member = tip
+        .get_configuration()
+        .find_member(submitted.0.get_member());
+    pending_key == submitted_key || pending_key == member.map(|info| info.public_key)
+}
+
 /// What a shard holds under the key of a submitted transfer.
 enum KeyState<'a, W> {
-    /// The same body is at this index of this run.
+    /// A copy that can stand for it is at this index of this run.
     Pending(&'a Arc<PendingRun<W>>, usize),
+    /// Only other copies of its body.
+    OtherCopies,
     /// This many other bodies of its kind.
     Others(usize),
 }
 
-fn find_key_state<'a, W>(shard: &'a Shard<W>, run: &Run, index: usize) -> KeyState<'a, W> {
-    let (transfer, mut other_count) = (run.get_transfer(index), 0);
+fn find_key_state<'a, W>(
+    shard: &'a Shard<W>,
+    (run, index): (&Run, usize),
+    is_equivalent: impl Fn(&Run, usize) -> bool,
+) -> KeyState<'a, W> {
+    let (transfer, mut other_count, mut has_copy) = (run.get_transfer(index), 0, false);
     for entry in shard.iter_entries(transfer.get_key()) {
         let (record, own_index) = shard.get_record(entry);
         let other = &record.pending.run;
         if other.get_body_hashes()[own_index] == run.get_body_hashes()[index] {
-            return KeyState::Pending(&record.pending, own_index);
+            if is_equivalent(other, own_index) {
+                return KeyState::Pending(&record.pending, own_index);
+            }
+            has_copy = true;
         }
         other_count += usize::from(is_cancel(other.get_transfer(own_index)) == is_cancel(transfer));
     }
-    KeyState::Others(other_count)
+    match has_copy {
+        true => KeyState::OtherCopies,
+        false => KeyState::Others(other_count),
+    }
 }
 
 /// Returns the first transfers of `selection` whose run would take at most `free_bytes`.
@@ -97,14 +120,14 @@ impl<W> PendingTable<W> {
         let mut new = Selection::default();
         let shard = self.lock_shard(member);
         for index in candidates.iter() {
-            match find_key_state(&shard, run, index) {
+            let is_identical = |other: &Run, own_index| {
+                has_same_signature(other.get_transfer(own_index), run.get_transfer(index))
+            };
+            match find_key_state(&shard, (run, index), is_identical) {
                 KeyState::Pending(pending, own_index) => {
-                    let original = pending.run.get_transfer(own_index);
-                    match has_same_signature(original, run.get_transfer(index)) {
-                        true => placements.push_pending(index, pending, own_index),
-                        false => unverified.insert(index),
-                    }
+                    placements.push_pending(index, pending, own_index)
                 }
+                KeyState::OtherCopies => unverified.insert(index),
                 KeyState::Others(MAX_BODIES_PER_KEY..) => {
                     placements.push_refusal(index, Overload::Bytes)
                 }
@@ -137,6 +160,7 @@ impl<W> PendingTable<W> {
         monotonic_ms: u64,
         create_waiter: impl FnOnce(&Run) -> W,
     ) -> (Vec<Placement<W>>, Option<Arc<PendingRun<W>>>) {
+        run.record_signers(verified, tip.get_configuration());
         let (member, has_repeated_ids) = (run.get_member(), may_repeat_ids(run));
         let mut shard = self.lock_shard(member);
         let mut new = Selection::default();
@@ -174,7 +198,7 @@ impl<W> PendingTable<W> {
     }
 
     /// Charges `run`, which the core has recovered from its disk, beyond any limit. Inserts its `valid`
-    /// transfers, whose bodies no other restored run may have, and returns the pending run of those.
+    /// transfers, and returns the pending run of those.
     pub fn restore_run(
         &self,
         run: &Run,
@@ -184,6 +208,7 @@ impl<W> PendingTable<W> {
         monotonic_ms: u64,
         waiter: W,
     ) -> Option<Arc<PendingRun<W>>> {
+        run.record_signers(valid, tip.get_configuration());
         let run = self.charge_run(run);
         // The origin may drop an early one (D10), so a resubmission must not wait for its entry.
         let unresolved = valid.filter(|index| {
@@ -215,17 +240,20 @@ fn decide_fate<W>(
     let (old, new) = (tip.get_configuration(), &shard.configuration);
     if old.get_number() < new.get_number() {
         let deadline_ms = tip.find_end_ms(&transfer.into()).unwrap_or(0);
-        let (key, now_ms) = (transfer.get_key(), tip.get_next_start_ms());
-        if is_outdated(old, new, key, deadline_ms, now_ms) {
+        if is_outdated(old, new, (run, index), deadline_ms, tip.get_next_start_ms()) {
             return Fate::Refused(Overload::Configuration);
         }
     }
-    let mut body_count = match find_key_state(shard, run, index) {
+    let is_equivalent =
+        |other: &Run, own_index| outlasts_copy((other, own_index), (run, index), tip);
+    let mut body_count = match find_key_state(shard, (run, index), is_equivalent) {
+        // A body has at most one copy for each key, and no other body can keep that out.
+        KeyState::OtherCopies => 0,
         KeyState::Pending(pending, own_index) => return Fate::Attached(pending.clone(), own_index),
         KeyState::Others(body_count) => body_count,
     };
     for other_index in earlier.unwrap_or_default().iter() {
-        if hashes[other_index] == hashes[index] {
+        if hashes[other_index] == hashes[index] && is_equivalent(run, other_index) {
             return Fate::New(other_index);
         }
         let other = run.get_transfer(other_index);

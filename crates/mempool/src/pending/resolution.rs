@@ -103,8 +103,12 @@ impl<W> PendingTable<W> {
         self.windows.lock().record_block(&timing, ranges);
         // After a state sync, the change may be as old as the previous block.
         let change_ms = (self.next_start_ms).swap(tip.get_next_start_ms(), Ordering::Relaxed);
+        // D10: the backlog drops them at half a window, and no entry may outlive its copy there.
+        let window_ms = configuration.get_parameters().get_deduplication_window_ms();
+        let max_start_ms = (clock_ms.max(tip.get_next_start_ms())).saturating_add(window_ms / 4);
         for (mut shard, old_count) in shards.into_iter().zip(old_counts) {
             shard.resolve_past_deadline(tip.get_next_start_ms(), &mut resolutions);
+            shard.resolve_early(max_start_ms, &mut resolutions);
             change_configuration(&mut shard, configuration, change_ms, &mut resolutions);
             shard.release_spare_memory(old_count);
         }
@@ -190,9 +194,14 @@ fn change_configuration<W>(
     let old = mem::replace(&mut shard.configuration, new.clone());
     for pending in shard.list_runs(|_| true) {
         let decide = |index: usize| {
-            let key = pending.run.get_transfer(index).get_key();
-            is_outdated(&old, new, key, pending.deadlines_ms[index], change_ms)
-                .then_some(Verdict::Outdated)
+            is_outdated(
+                &old,
+                new,
+                (&pending.run, index),
+                pending.deadlines_ms[index],
+                change_ms,
+            )
+            .then_some(Verdict::Outdated)
         };
         shard.resolve_run(&pending, decide, resolutions);
     }

@@ -1,8 +1,10 @@
 //! Which index entries, outcomes and configurations end a pending transfer (R7).
 
 use delmora_types::{
-    ChainState, Configuration, Fingerprints, IndexEntry, Marker, Outcome, TransferKey, TransferRef,
+    ChainState, Configuration, Fingerprints, IndexEntry, Marker, Outcome, TransferRef,
 };
+
+use crate::Run;
 
 /// Returns whether `entry` can hide an earlier use of its id by a body with `deadline_ms`.
 pub fn can_be_second_use(entry: &IndexEntry, deadline_ms: u64, window_ms: u64) -> bool {
@@ -51,14 +53,19 @@ pub(super) fn is_decided_by_outcome(
 pub(super) fn is_outdated(
     old: &Configuration,
     new: &Configuration,
-    key: TransferKey,
+    (run, index): (&Run, usize),
     deadline_ms: u64,
     change_ms: u64,
 ) -> bool {
+    let key = run.get_transfer(index).get_key();
+    let is_signed = run.find_signer(index).map_or_else(
+        || new.keeps_signer(key.debtor_member, old),
+        |signer| new.accepts_key(key.debtor_member, signer),
+    );
     // Version 4 confines a dated id to its range.
     let range_ms = (key.get_range_ms(new.get_parameters().get_deduplication_window_ms()))
         .filter(|_| old.get_protocol_version() != new.get_protocol_version());
-    !new.keeps_signer(key.debtor_member, old)
+    !is_signed
         || range_ms
             .is_some_and(|range_ms| change_ms < *range_ms.start() || *range_ms.end() < deadline_ms)
 }

@@ -102,7 +102,7 @@ pub enum Verdict {
     Indexed(IndexEntry),
     /// No later block applies them. Only the history can tell whether an earlier one did.
     PastDeadline,
-    /// They were admitted under a key or a deadline rule that no longer holds.
+    /// They were admitted under a key, a deadline rule or a clock that no longer holds.
     Outdated,
     /// See [`crate::PendingTable::withdraw_run`].
     Withdrawn,

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use ahash::{HashMap, RandomState};
-use delmora_types::{ChainState, Configuration, MemberId, TransferKey};
+use delmora_types::{ChainState, Configuration, IdRules, MemberId, TransferKey};
 use hashbrown::HashTable;
 use slab::Slab;
 
 use super::run::{PendingRun, Resolution, Verdict, push_resolution};
-use crate::{Run, Selection};
+use crate::{Run, Selection, get_valid_range_ms};
 
 /// One unresolved transfer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,8 @@ pub(super) struct Record<W> {
     pub unresolved: Selection,
     /// No unresolved transfer has an earlier deadline.
     pub min_deadline_ms: u64,
+    /// The latest start of a transfer's validity. Only a clock that was ahead admits one in the future.
+    max_start_ms: u64,
 }
 
 pub(super) struct Shard<W> {
@@ -95,6 +97,9 @@ impl<W> Shard<W> {
         }
         *self.record_counts.entry(run.get_member()).or_default() += 1;
         let deadlines_ms = (run.iter()).map(|item| tip.find_end_ms(&item.into()).unwrap_or(0));
+        let get_start_ms =
+            |index| *get_valid_range_ms(run.get_transfer(index), tip.get_id_rules()).start();
+        let max_start_ms = unresolved.iter().map(get_start_ms).max().unwrap_or(0);
         let pending = Arc::new(PendingRun {
             deadlines_ms: deadlines_ms.collect(),
             run,
@@ -105,6 +110,7 @@ impl<W> Shard<W> {
         });
         self.records.insert(Record {
             min_deadline_ms: pending.deadlines_ms.iter().copied().min().unwrap_or(0),
+            max_start_ms,
             pending: pending.clone(),
             unresolved,
         });
@@ -178,6 +184,18 @@ impl<W> Shard<W> {
             if let Some(record) = self.records.get_mut(pending.record_key) {
                 record.min_deadline_ms = min_deadline_ms;
             }
+        }
+    }
+
+    /// Resolves the transfers whose validity starts after `max_start_ms`.
+    pub fn resolve_early(&mut self, max_start_ms: u64, resolutions: &mut Vec<Resolution<W>>) {
+        let rules = IdRules::from_configuration(&self.configuration);
+        for pending in self.list_runs(|record| record.max_start_ms > max_start_ms) {
+            let decide = |index| {
+                let range_ms = get_valid_range_ms(pending.run.get_transfer(index), rules);
+                (*range_ms.start() > max_start_ms).then_some(Verdict::Outdated)
+            };
+            self.resolve_run(&pending, decide, resolutions);
         }
     }
 

@@ -122,8 +122,18 @@ impl<W> PendingTable<W> {
     }
 
     pub(super) fn is_expired(&self, shard: &Shard<W>, attempt: &AbsenceClaim) -> bool {
-        (attempt.get_deadline_ms(shard.configuration.get_parameters()))
-            .is_some_and(|deadline_ms| deadline_ms < self.next_start_ms.load(Ordering::Relaxed))
+        let parameters = shard.configuration.get_parameters();
+        // Version 4 confines a dated id to its range.
+        let range_ms = (attempt
+            .key
+            .get_range_ms(parameters.get_deduplication_window_ms()))
+        .filter(|_| shard.configuration.get_rules().has_permanent_ids());
+        let range_end_ms = range_ms.map_or(u64::MAX, |range_ms| *range_ms.end());
+        attempt
+            .get_deadline_ms(parameters)
+            .is_some_and(|deadline_ms| {
+                deadline_ms.min(range_end_ms) < self.next_start_ms.load(Ordering::Relaxed)
+            })
     }
 
     /// Returns the bytes that the quota of `member` counts.

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod copies;
+mod key_changes;
 mod pending;
 mod runs;
 mod support;

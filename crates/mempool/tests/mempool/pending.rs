@@ -7,9 +7,9 @@ use delmora_mempool::{
     Decision, Overload, PendingLimits, PendingRun, PendingTable, Placement, Resolution, Run,
     Verdict,
 };
-use delmora_types::{MemberId, Outcome, Transfer, TransferBody};
+use delmora_types::{MemberId, Outcome, Parameters, Transfer, TransferBody};
 
-use crate::support::{Chain, build_body, sign_alone, sign_bundle, to_run};
+use crate::support::{Chain, GENESIS_TIME_MS, build_body, sign_alone, sign_bundle, to_run};
 
 /// The name of a pending run and an index in it, or a refusal.
 type Target = Result<(char, usize), Overload>;
@@ -248,4 +248,46 @@ fn each_transfer_of_a_run_ends_at_its_own_deadline() {
         fixture.finalize_block(&[]),
         [('a', 0..1, Verdict::PastDeadline)]
     );
+}
+
+/// Returns a transfer of member 0 whose UUIDv7 has `time_ms`.
+fn sign_dated(time_ms: u64, expires_at_ms: u64) -> Vec<Transfer> {
+    let id = u128::from(time_ms) << 80 | 7 << 76 | 2 << 62;
+    sign_alone([TransferBody {
+        id: id.to_be_bytes(),
+        expires_at_ms,
+        ..build_body(0, 0)
+    }])
+}
+
+/// KB674: the backlog drops it, so a resend must not attach to its entry.
+#[test]
+fn a_transfer_that_a_wrong_clock_has_admitted_leaves_the_table() {
+    let mut fixture = Fixture::new(PendingLimits::default());
+    let future_ms = GENESIS_TIME_MS + Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
+    let (early, timely) = (sign_dated(future_ms, 0), sign_dated(GENESIS_TIME_MS, 0));
+    fixture.insert_run('a', &[early.clone(), timely.clone()].concat());
+    assert_eq!(
+        fixture.finalize_block(&[]),
+        [('a', 0..1, Verdict::Outdated)]
+    );
+    assert!(fixture.find_run(&early[0]).is_none() && fixture.find_run(&timely[0]).is_some());
+}
+
+/// KB676.
+#[test]
+fn no_window_limits_a_dated_id_whose_range_has_ended() {
+    let parameters = Parameters {
+        deduplication_window_ms: Some(20_000),
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    let tip = Chain::with_parameters(parameters).ledger.state;
+    let table = PendingTable::<char>::new(PendingLimits::default(), &tip);
+    for (time_ms, expected) in [(GENESIS_TIME_MS - 60_000, false), (GENESIS_TIME_MS, true)] {
+        let transfers = sign_dated(time_ms, GENESIS_TIME_MS + 1_000);
+        assert_eq!(
+            table.are_all_limited(&[transfers[0].as_ref().into()]),
+            expected
+        );
+    }
 }

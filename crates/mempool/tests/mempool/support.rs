@@ -38,13 +38,16 @@ pub fn to_run(transfers: &[Transfer]) -> Run {
 }
 
 pub struct Chain {
-    network: DealtNetwork,
+    pub network: DealtNetwork,
     pub ledger: MemoryLedger,
 }
 
 impl Chain {
     pub fn new() -> Self {
-        let parameters = Parameters::new(GENESIS_TIME_MS);
+        Self::with_parameters(Parameters::new(GENESIS_TIME_MS))
+    }
+
+    pub fn with_parameters(parameters: Parameters) -> Self {
         let network = deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 4).unwrap();
         let ledger = MemoryLedger::new(&network.genesis);
         Self { network, ledger }
@@ -57,15 +60,19 @@ impl Chain {
                 .iter()
                 .map(|items| Batch::from_transfers(items).unwrap()),
         );
+        self.append_batches(batches)
+    }
+
+    pub fn append_batches(&mut self, batches: Vec<Batch>) -> FinalizedBlock {
         let state = &self.ledger.state;
-        let (slot, network_id) = (
+        let (slot, anchor) = (
             state.get_link().slot.next(),
-            self.network.genesis.get_network_id(),
+            state.get_links()[0].chain_hash,
         );
         let digests = batches.iter().map(Batch::get_digest).collect();
         let timestamp_ms = state.get_next_start_ms();
         let manifest =
-            Manifest::new(slot, ValidatorIndex(0), timestamp_ms, network_id, digests).unwrap();
+            Manifest::new(slot, ValidatorIndex(0), timestamp_ms, anchor, digests).unwrap();
         let certificate = CommitCertificate {
             slot,
             view: View(0),
