@@ -23,7 +23,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 pub use self::effect::Activation;
-use self::effect::{find_activations, is_reflected, list_configurations};
+use self::effect::{find_activations, is_proved, is_reflected, iter_configurations};
 use self::proved_status::POLL_INTERVAL;
 use self::statuses::{fetch_confirmed_status, fetch_current_statuses, fetch_statuses, find_median};
 use crate::connection::apply_timeout;
@@ -68,11 +68,10 @@ impl Client {
         loop {
             let (slot, hash) = self.fetch_current_hash().await?;
             let statuses = fetch_statuses(&self.pool, slot).await?;
-            let configurations = list_configurations(&self.pool.verifier);
-            let latest = &configurations[configurations.len() - 1];
-            if configurations.iter().any(|known| known.get_hash() == hash) {
-                return Ok(latest.clone());
+            if is_proved(&self.pool.verifier, hash) {
+                return Ok(self.get_configuration());
             }
+            let latest = self.get_configuration();
             let mut stated =
                 (statuses.iter()).map(|(_, status)| status.apply_amendments(latest.clone()));
             if let Some(scheduled) = stated.find(|scheduled| scheduled.get_hash() == hash) {
@@ -175,14 +174,14 @@ impl Client {
                 report_progress(find_median(&answers));
                 statuses = answers;
             }
-            let configurations = list_configurations(&self.pool.verifier);
-            let latest_number = configurations.len() as u64 - 1;
+            let latest_number = self.get_configuration().get_number();
             let is_settled = |status: &ChangeStatus| {
                 is_scheduled(status) && status.latest_configuration_number <= latest_number
             };
             let is_stated = !statuses.is_empty();
-            if (configurations.iter()).any(|known| known.get_hash() == current_hash) {
-                match find_activations(&configurations, &change.operations) {
+            if is_proved(&self.pool.verifier, current_hash) {
+                match find_activations(iter_configurations(&self.pool.verifier), &change.operations)
+                {
                     Some(activations) if !activations.is_empty() => return Ok(activations),
                     // Without a configuration, no proof confirms the status.
                     Some(none) if is_stated && is_settled(find_median(&statuses)) => {
@@ -370,10 +369,11 @@ impl Client {
             loop {
                 let number = Some(self.get_configuration().get_number());
                 if std::mem::replace(&mut checked_number, number) != number
-                    && let configurations = list_configurations(&self.pool.verifier)
-                    && (configurations.iter()).any(|known| known.get_hash() == current_hash)
-                    && let Some(activations) =
-                        find_activations(&configurations, std::slice::from_ref(&operation))
+                    && is_proved(&self.pool.verifier, current_hash)
+                    && let Some(activations) = find_activations(
+                        iter_configurations(&self.pool.verifier),
+                        std::slice::from_ref(&operation),
+                    )
                 {
                     return Ok(activations);
                 }
@@ -394,7 +394,7 @@ impl Client {
         let proofs = (self.pool.read_concurrently(usize::MAX, 1, request_proof)).await?;
         // A slot of protocol version 1 commits to no configuration.
         let hash = proofs[0].get_commitment().map_or_else(
-            || list_configurations(&self.pool.verifier)[0].get_hash(),
+            || self.pool.verifier.get_genesis().get_hash(),
             |commitment| commitment.summary.configuration_hash,
         );
         Ok((slot, hash))

@@ -75,9 +75,11 @@ impl ProofVerifier {
     pub fn open(genesis: Genesis, state_directory: &Path) -> Result<Self> {
         let store = ProofStore::new(state_directory, genesis.get_network_id());
         let verifier = Self::new(genesis);
+        let stored = store.load_proofs()?;
         verifier
-            .add_proofs(&store.load_proofs()?)
+            .add_proofs(&stored)
             .map_err(|error| store.build_error(error))?;
+        store.replace_padded_proofs(&stored, &verifier.proofs.lock());
         Ok(Self {
             store: Some(store),
             ..verifier
@@ -153,10 +155,10 @@ impl ProofVerifier {
         let last_slot = known.last().map(|last| last.amendment.first_slot);
         let new_proofs =
             (proofs.iter()).skip_while(|proof| Some(proof.amendment.first_slot) <= last_slot);
-        let (mut history, mut switch) = (self.get_history(), None);
-        for proof in new_proofs.clone() {
+        let (mut history, mut switch, mut verified) = (self.get_history(), None, Vec::new());
+        for proof in new_proofs {
             let previous = history.get_latest().clone();
-            Arc::make_mut(&mut history).append_proof(proof)?;
+            verified.push(Arc::make_mut(&mut history).append_proof(proof)?);
             let latest = history.get_latest();
             if !previous.get_rules().has_permanent_ids() && latest.get_rules().has_permanent_ids() {
                 switch = Some((latest.get_first_slot(), Some(previous)));
@@ -166,8 +168,8 @@ impl ProofVerifier {
         if let Some(switch) = switch {
             self.switch.get_or_init(|| switch);
         }
-        if new_proofs.clone().next().is_some() {
-            known.extend(new_proofs.cloned());
+        if !verified.is_empty() {
+            known.extend(verified);
             self.set_history(history);
         }
         Ok(())

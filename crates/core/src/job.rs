@@ -3,13 +3,16 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord, ProvedConfiguration};
 use delmora_types::{
     Batch, ChainState, Coin, CoinShare, Configuration, Hash, SecretKey, Slot, ValidatorIndex, View,
 };
 
 use crate::Committee;
 use crate::message::build_coin_message;
+
+/// Each proof yields a configuration with its own list of all members.
+const MAX_VERIFIED_PROOF_COUNT: usize = 8;
 
 /// A self-contained computation. The driver calls [`Job::compute_result`].
 #[derive(Debug)]
@@ -30,6 +33,7 @@ pub(crate) enum Task {
         is_for_proposal: bool,
     },
     VerifyProofs {
+        sender: ValidatorIndex,
         previous: Arc<Committee>,
         proofs: Vec<ConfigurationProof>,
     },
@@ -57,7 +61,8 @@ pub struct JobResult(pub(crate) Completion);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Completion {
-    ProofsVerified(ProvedConfigurations),
+    /// The proofs are those of this validator.
+    ProofsVerified(ValidatorIndex, VerifiedProofs),
     ActionsListed(Vec<GovernanceRecord>),
     RecordsChecked(ValidatorIndex, Vec<GovernanceRecord>),
     BatchesVerified {
@@ -125,9 +130,11 @@ impl Job {
                 verdicts: verify_groups(&groups, committees),
                 started_ms,
             },
-            Task::VerifyProofs { previous, proofs } => {
-                Completion::ProofsVerified(verify_proofs(&previous, proofs))
-            }
+            Task::VerifyProofs {
+                sender,
+                previous,
+                proofs,
+            } => Completion::ProofsVerified(sender, verify_proofs(&previous, proofs)),
             Task::ListActions {
                 state,
                 validator,
@@ -225,21 +232,38 @@ fn count_valid_prefix<T>(items: &[T], mut verify: impl FnMut(&[T]) -> bool) -> u
     valid_count
 }
 
-pub(crate) type ProvedConfigurations = Vec<(ConfigurationProof, Configuration)>;
+/// The result of [`verify_proofs`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct VerifiedProofs {
+    pub proved: Vec<ProvedConfiguration>,
+    /// The later proofs, for the next call. There are none after an invalid one.
+    pub unverified: Vec<ConfigurationProof>,
+    /// The first proof after `proved` is invalid, and names an implemented protocol version.
+    pub has_invalid_proof: bool,
+}
 
-/// Returns the longest prefix of `proofs` that follows from `previous`.
+/// Verifies the first [`MAX_VERIFIED_PROOF_COUNT`] of `proofs` that are later than `previous`.
 pub(crate) fn verify_proofs(
     previous: &Committee,
     proofs: Vec<ConfigurationProof>,
-) -> ProvedConfigurations {
-    let mut latest = Configuration::clone(previous);
-    let verify_proof = |proof: ConfigurationProof| {
-        latest = proof
-            .verify(&latest, &*previous.verifier.bind_configuration(&latest))
-            .ok()?;
-        Some((proof, latest.clone()))
-    };
-    proofs.into_iter().map_while(verify_proof).collect()
+) -> VerifiedProofs {
+    let (mut latest, mut result) = (Configuration::clone(previous), VerifiedProofs::default());
+    // The first slot of the genesis is also that of an upgrade from version 1 in slot 1.
+    let known_slot = (previous.get_number() > 0).then(|| previous.get_first_slot());
+    let mut proofs =
+        (proofs.into_iter()).skip_while(|proof| Some(proof.amendment.first_slot) <= known_slot);
+    for proof in proofs.by_ref().take(MAX_VERIFIED_PROOF_COUNT) {
+        let Ok(proved) = proof.verify(&latest, &*previous.verifier.bind_configuration(&latest))
+        else {
+            result.has_invalid_proof =
+                proof.amendment.protocol_version <= Configuration::MAX_PROTOCOL_VERSION;
+            return result;
+        };
+        latest = proved.configuration.clone();
+        result.proved.push(proved);
+    }
+    result.unverified = proofs.collect();
+    result
 }
 
 #[cfg(test)]

@@ -123,15 +123,16 @@ impl Membership {
         self.roster = Arc::new(roster.assign_roles(self.finalized));
     }
 
-    /// Adds the consecutive `configurations` after [`Self::get_last_proved`].
-    pub(crate) fn add_proved(&mut self, configurations: &[Configuration]) {
+    /// Adds the consecutive `configurations` after [`Self::get_last_proved`]. Each has its own list of
+    /// all members, so it keeps only the last, and the first of each validator set.
+    pub(crate) fn add_proved(&mut self, configurations: impl IntoIterator<Item = Configuration>) {
         let mut roster = Roster::clone(&self.roster);
         for configuration in configurations {
             roster
                 .proved
                 .dedup_by_key(|committee| committee.get_coin_public_key());
-            roster.proved.push(self.create_committee(configuration));
-            roster.limits.raise_for(configuration);
+            roster.proved.push(self.create_committee(&configuration));
+            roster.limits.raise_for(&configuration);
             for validator in configuration.get_validators() {
                 let entry = (configuration.get_number(), validator.into());
                 roster.last_entries.insert(validator.index, entry);
@@ -141,7 +142,7 @@ impl Membership {
     }
 
     /// Replaces the proved configurations after the genesis by `configurations`.
-    pub(crate) fn set_proved(&mut self, configurations: &[Configuration]) {
+    pub(crate) fn set_proved(&mut self, configurations: impl IntoIterator<Item = Configuration>) {
         let roster = Arc::make_mut(&mut self.roster);
         roster.proved.truncate(1);
         roster.last_entries.clear();
@@ -403,7 +404,7 @@ mod tests {
             finalized: Slot(0),
             roster: Arc::new(roster),
         };
-        membership.add_proved(&configurations);
+        membership.add_proved(configurations);
         assert_eq!(
             membership.roster.peers[&ValidatorIndex(1)].0.address,
             "new:1"

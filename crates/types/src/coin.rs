@@ -265,11 +265,12 @@ impl SecretPolynomial {
     }
 }
 
-/// The decompressed public data of the coin.
+/// The public data of the coin.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct CoinKeys {
     public_key: G2Affine,
-    public_shares: BTreeMap<ValidatorIndex, G2Affine>,
+    /// Compressed, since they may be unverified, and only the search for an invalid share needs them.
+    public_shares: BTreeMap<ValidatorIndex, CoinPublicKey>,
     threshold: usize,
 }
 
@@ -279,11 +280,9 @@ impl CoinKeys {
         public_shares: impl Iterator<Item = (ValidatorIndex, CoinPublicKey)>,
         threshold: usize,
     ) -> Result<Self> {
-        let public_shares =
-            public_shares.map(|(index, key)| Ok((index, key.decompress_share()?.into())));
         Ok(Self {
             public_key: public_key.decompress()?.into(),
-            public_shares: public_shares.collect::<Result<_>>()?,
+            public_shares: public_shares.collect(),
             threshold,
         })
     }
@@ -292,9 +291,10 @@ impl CoinKeys {
     /// of degree `threshold - 1`.
     pub(crate) fn check_sharing(&self) -> Result<()> {
         let threshold = self.threshold;
-        let points = std::iter::once(&self.public_key).chain(self.public_shares.values());
+        let shares = (self.public_shares.values()).map(CoinPublicKey::decompress_share);
+        let points = std::iter::once(Ok(self.public_key.into())).chain(shares);
         // A polynomial has degree d exactly if its d-th finite difference is a non-zero constant.
-        let mut differences: Vec<_> = points.map(G2Projective::from).collect();
+        let mut differences = points.collect::<Result<Vec<G2Projective>>>()?;
         for _ in 1..threshold {
             differences = differences
                 .windows(2)
@@ -331,7 +331,8 @@ impl CoinKeys {
             .ok_or_else(|| {
                 let is_valid = |signer: ValidatorIndex, share: &CoinShare| {
                     let key = self.public_shares.get(&signer);
-                    key.is_some_and(|key| verify_signature(key, message, &share.0))
+                    key.and_then(|key| key.decompress_share().ok())
+                        .is_some_and(|key| verify_signature(&key.into(), message, &share.0))
                 };
                 let invalid_shares = shares
                     .iter()

@@ -201,6 +201,11 @@ impl Configuration {
         contents: ConfigurationContents,
         previous: Option<&Self>,
     ) -> Result<Self> {
+        check_range(
+            "validator count",
+            contents.validators.len() as u64,
+            1..=Self::MAX_VALIDATORS as u64,
+        )?;
         for validator in &contents.validators {
             check_range("region length", validator.region.len() as u64, 1..=255)?;
             check_range("address length", validator.address.len() as u64, 1..=255)?;

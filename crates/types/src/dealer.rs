@@ -1,6 +1,8 @@
 //! A trusted dealer for devnets and tests. It knows every secret, so production networks use the
 //! genesis ceremony instead.
 
+mod proofs;
+
 use std::sync::Arc;
 
 use crate::coin::SecretPolynomial;

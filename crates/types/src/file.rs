@@ -3,10 +3,11 @@
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tempfile::{NamedTempFile, PersistError};
 
 use crate::error::ensure;
 use crate::{Error, Result};
@@ -67,6 +68,20 @@ pub fn check_secret_mode(path: &Path) -> Result<()> {
 
 /// Creates the JSON file at `path` atomically and durably. Fails if `path` exists.
 pub fn create_json(path: &Path, value: &impl Serialize, mode: FileMode) -> Result<()> {
+    write_json(path, value, mode, NamedTempFile::persist_noclobber)
+}
+
+/// Like [`create_json`], but replaces an existing file.
+pub fn replace_json(path: &Path, value: &impl Serialize, mode: FileMode) -> Result<()> {
+    write_json(path, value, mode, NamedTempFile::persist)
+}
+
+fn write_json(
+    path: &Path,
+    value: &impl Serialize,
+    mode: FileMode,
+    persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
+) -> Result<()> {
     let create_file = || {
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
@@ -75,7 +90,7 @@ pub fn create_json(path: &Path, value: &impl Serialize, mode: FileMode) -> Resul
             .tempfile_in(directory)?;
         file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(&path)?;
+        persist(file, path.clone())?;
         File::open(directory)?.sync_all()
     };
     create_file().map_err(|error| attach_path(path, error))

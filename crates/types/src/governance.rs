@@ -12,7 +12,7 @@ pub(crate) mod revoked_keys;
 mod state;
 mod validator_change;
 
-pub use amendment::{Amendment, ConfigurationProof, ValidatorSet};
+pub use amendment::{Amendment, ConfigurationProof, ProvedConfiguration, ValidatorSet};
 pub use change::{Change, Operation};
 pub use dealing::{Dealing, EncryptedShares};
 pub use history::{ConfigurationHistory, TrustedConfiguration};

@@ -249,7 +249,7 @@ async fn pages_of_proofs_and_the_scheduled_amendments_cover_every_configuration(
         let page: ConfigurationProofPage = fixture.get_path(&path).await.json().await.unwrap();
         page.proofs
             .iter()
-            .for_each(|proof| history.append_proof(proof).unwrap());
+            .for_each(|proof| drop(history.append_proof(proof).unwrap()));
         assert_eq!((history.get_latest().get_number(), page.has_more), expected);
     }
     let status: ChangeStatus = fixture

@@ -1,10 +1,10 @@
 //! Verifies the lines of a receipts file offline, for the commands and the Python client.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use delmora_client::ProofVerifier;
-use delmora_types::{Genesis, GenesisVerifier, Hash, Receipt, Slot, Transfer, Verifier};
+use delmora_types::{Genesis, Hash, MemberId, MemberInfo, PublicKey, Receipt, Slot, Transfer};
 
 use super::line::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, replace_unproved_signature};
 use crate::anchors::{Anchor, verify_anchors};
@@ -24,19 +24,23 @@ pub struct VerifiedLine {
 /// The state that the lines of one file share.
 pub struct LineVerifier {
     anchored_hashes: BTreeSet<(Slot, Hash)>,
-    /// The member keys of each configuration, by its number.
-    key_verifiers: Vec<GenesisVerifier>,
+    /// Each member's keys in the genesis and in the first `proof_count` configurations after it.
+    member_keys: BTreeMap<MemberId, Vec<PublicKey>>,
+    proof_count: u64,
     false_signature_line: Option<u64>,
 }
 
 impl LineVerifier {
     /// Returns the state before the first line.
     pub fn new(genesis: &Genesis) -> Self {
-        Self {
+        let mut verifier = Self {
             anchored_hashes: BTreeSet::new(),
-            key_verifiers: vec![GenesisVerifier::new(genesis)],
+            member_keys: BTreeMap::new(),
+            proof_count: 0,
             false_signature_line: None,
-        }
+        };
+        verifier.add_keys(genesis.get_members());
+        verifier
     }
 
     /// Verifies the complete line `text`, and adds its configuration proofs to `verifier`.
@@ -56,7 +60,7 @@ impl LineVerifier {
         for (mut transfer, receipt) in stored.into_receipts()? {
             let signature = transfer.as_ref().get_signature();
             let is_false = ![receipt.get_signature(), ABSENT_SIGNATURE].contains(&signature)
-                && !self.is_signed_by_debtor(&transfer, verifier)?;
+                && !self.is_signed_by_debtor(&transfer, verifier);
             if is_false {
                 self.false_signature_line.get_or_insert(number);
             }
@@ -96,18 +100,31 @@ impl LineVerifier {
         Ok(())
     }
 
-    /// Returns whether the signature is valid in any known configuration.
-    fn is_signed_by_debtor(
-        &mut self,
-        transfer: &Transfer,
-        verifier: &ProofVerifier,
-    ) -> Result<bool> {
-        let key_verifiers = &mut self.key_verifiers;
-        let last_number = key_verifiers.len() - 1;
-        for (number, proof) in (last_number..).zip(verifier.list_proofs(last_number as u64)) {
-            let previous = key_verifiers[number].get_configuration();
-            key_verifiers.push(GenesisVerifier::new(&proof.build_configuration(previous)?));
+    /// Returns whether the signature is valid under a key that the debtor has in any known configuration.
+    fn is_signed_by_debtor(&mut self, transfer: &Transfer, verifier: &ProofVerifier) -> bool {
+        for proof in verifier.list_proofs(self.proof_count) {
+            self.add_keys(&proof.amendment.members);
+            self.proof_count += 1;
         }
-        Ok((key_verifiers.iter().rev()).any(|keys| keys.verify_batch(&[], &[transfer.as_ref()])))
+        let (transfer, network_id) = (transfer.as_ref(), verifier.get_genesis().get_network_id());
+        let (message, signature) = match transfer.get_bundle() {
+            Some(bundle) => (bundle.build_signed_message(&network_id), bundle.signature),
+            None => (
+                transfer.build_signed_message(&network_id),
+                transfer.get_signature(),
+            ),
+        };
+        let keys = self.member_keys.get(&transfer.get_debtor_member());
+        (keys.into_iter().flatten()).any(|key| key.verify_signature(&message, &signature))
+    }
+
+    fn add_keys(&mut self, members: &[MemberInfo]) {
+        for member in members {
+            let keys = self.member_keys.entry(member.id).or_default();
+            if !keys.contains(&member.public_key) {
+                keys.push(member.public_key);
+            }
+            keys.extend(member.previous_key.filter(|key| !keys.contains(key)));
+        }
     }
 }

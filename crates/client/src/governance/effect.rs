@@ -1,7 +1,7 @@
 //! Finds the effect of operations in proved configurations, which do not name their changes.
 
-use delmora_types::governance::{ConfigurationHistory, Operation};
-use delmora_types::{Configuration, Slot};
+use delmora_types::governance::Operation;
+use delmora_types::{Configuration, Hash, Slot};
 
 use crate::ProofVerifier;
 
@@ -112,24 +112,34 @@ fn is_overridden(operation: &Operation, later: &Operation) -> bool {
     }
 }
 
-/// Returns the proved configurations, from that of the genesis on.
-pub(crate) fn list_configurations(verifier: &ProofVerifier) -> Vec<Configuration> {
-    let mut history = ConfigurationHistory::new(verifier.get_genesis());
-    let mut configurations = vec![history.get_latest().clone()];
-    for proof in verifier.list_proofs(0) {
-        (history.append_proof(&proof)).expect("the verifier has accepted these proofs");
-        configurations.push(history.get_latest().clone());
-    }
-    configurations
+/// Iterates over the proved configurations, from that of the genesis on. Each has its own list of all
+/// members, so callers keep only a few.
+pub(crate) fn iter_configurations(verifier: &ProofVerifier) -> impl Iterator<Item = Configuration> {
+    let mut proofs = verifier.list_proofs(0).into_iter();
+    let genesis = Configuration::clone(verifier.get_genesis());
+    std::iter::successors(Some(genesis), move |previous| {
+        let next = proofs.next()?.build_configuration(previous);
+        Some(next.expect("the verifier has accepted these proofs"))
+    })
+}
+
+/// Returns whether the genesis or a proved configuration has `hash`.
+pub(super) fn is_proved(verifier: &ProofVerifier, hash: Hash) -> bool {
+    verifier.get_genesis().get_hash() == hash
+        || (verifier.list_proofs(0).iter())
+            .any(|proof| proof.commitment.summary.configuration_hash == hash)
 }
 
 /// Returns a lower bound of the number of changes that brought the consecutive `configurations`.
 ///
 /// A suspension, a key retirement and a new address need no change. One change can bring two configurations, of which
 /// the second has only its validator set (G4).
-pub(super) fn count_proved_changes(configurations: &[Configuration]) -> u64 {
-    let (mut set_count, mut other_count) = (0, 0);
-    for (previous, next) in configurations.iter().zip(&configurations[1..]) {
+pub(super) fn count_proved_changes(configurations: impl Iterator<Item = Configuration>) -> u64 {
+    let (mut set_count, mut other_count, mut last) = (0, 0, None);
+    for next in configurations {
+        let Some(previous) = last.replace(next.clone()) else {
+            continue;
+        };
         let has_member_change = next.get_members().iter().any(|member| {
             previous.find_member(member.id).is_none_or(|known| {
                 known.public_key != member.public_key
@@ -146,7 +156,7 @@ pub(super) fn count_proved_changes(configurations: &[Configuration]) -> u64 {
 
 /// Returns since when `operations` are in force without interruption, or `None` if they are not.
 pub(super) fn find_activations(
-    configurations: &[Configuration],
+    configurations: impl Iterator<Item = Configuration>,
     operations: &[Operation],
 ) -> Option<Vec<Activation>> {
     let lasting = operations
@@ -165,22 +175,54 @@ pub(super) fn find_activations(
         });
     let (set_operations, other_operations): (Vec<_>, _) =
         lasting.partition(|operation| operation.changes_validator_set());
-    let find_activation = |(operations, is_validator_set): (Vec<&Operation>, bool)| {
-        let has_effect = |configuration: &&Configuration| {
-            operations
-                .iter()
-                .all(|operation| is_reflected(operation, configuration))
-        };
-        let first = configurations.iter().rev().take_while(has_effect).last()?;
-        Some(Activation {
-            configuration_number: first.get_number(),
-            first_slot: first.get_first_slot(),
-            is_validator_set,
-        })
-    };
-    let groups = [(other_operations, false), (set_operations, true)].into_iter();
+    let mut groups = vec![
+        (other_operations, false, None),
+        (set_operations, true, None),
+    ];
+    groups.retain(|(operations, ..)| !operations.is_empty());
+    for configuration in configurations {
+        for (operations, is_validator_set, activation) in &mut groups {
+            let has_effect =
+                (operations.iter()).all(|operation| is_reflected(operation, &configuration));
+            *activation = has_effect.then_some(activation.unwrap_or(Activation {
+                configuration_number: configuration.get_number(),
+                first_slot: configuration.get_first_slot(),
+                is_validator_set: *is_validator_set,
+            }));
+        }
+    }
     groups
-        .filter(|(operations, _)| !operations.is_empty())
-        .map(find_activation)
+        .into_iter()
+        .map(|(.., activation)| activation)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::dealer::deal_network;
+    use delmora_types::{MemberInfo, Parameters};
+
+    use super::*;
+
+    /// KB691.
+    #[test]
+    fn a_search_keeps_few_member_lists_however_many_changes_there_were() {
+        const MEMBER_COUNT: usize = 2_000;
+        let network =
+            deal_network(1, Parameters::new(0), &[("eu", "host:1")], MEMBER_COUNT).unwrap();
+        let (proofs, verifier) = (
+            network.prove_key_changes(200).unwrap(),
+            ProofVerifier::new(network.genesis),
+        );
+        let MemberInfo { id, public_key, .. } = proofs[199].amendment.members[0];
+        let allocations = allocation_counter::measure(|| {
+            verifier.add_proofs(&proofs).unwrap();
+            assert_eq!(count_proved_changes(iter_configurations(&verifier)), 200);
+            let operations = [Operation::SetMemberKey { id, public_key }];
+            let activations = find_activations(iter_configurations(&verifier), &operations);
+            assert_eq!(activations.unwrap()[0].configuration_number, 200);
+        });
+        let list_bytes = (MEMBER_COUNT * size_of::<MemberInfo>()) as u64;
+        assert!(allocations.bytes_max < 20 * list_bytes, "{allocations:?}");
+    }
 }

@@ -6,7 +6,7 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::Participant;
 use tokio::time::{Instant, sleep};
 
-use super::effect::{count_proved_changes, list_configurations};
+use super::effect::{count_proved_changes, iter_configurations};
 use super::proved_status::{POLL_INTERVAL, fetch_proved_status};
 use crate::Error;
 use crate::failover::EndpointIndex;
@@ -39,7 +39,7 @@ async fn fetch_plausible_statuses(
     min_slot: Slot,
 ) -> Result<Vec<(EndpointIndex, ChangeStatus)>, Error> {
     let mut statuses = fetch_statuses(pool, min_slot).await?;
-    let change_count = count_proved_changes(&list_configurations(&pool.verifier));
+    let change_count = count_proved_changes(iter_configurations(&pool.verifier));
     statuses.retain(|(_, status)| status.next_change_number > change_count);
     Ok(statuses)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use delmora_types::api::{StatementFrame, StatementPart, StatementRange};
 use delmora_types::{Fingerprints, MemberId, Slot};
 
-use crate::governance::effect::list_configurations;
+use crate::governance::effect::iter_configurations;
 use crate::pool::Pool;
 use crate::{Error, ProofVerifier, StatementFollower};
 
@@ -82,11 +82,9 @@ impl DebitReader {
 /// Returns the first slot of the statement of `member`, or `None` if no proved configuration has one.
 /// Protocol version 1 has no statements, and the ledger forgets none of its ids.
 pub(super) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Option<Slot> {
-    let configurations = list_configurations(verifier);
-    let latest = configurations
-        .last()
+    let latest = Some(verifier.get_configuration())
         .filter(|latest| latest.get_rules().has_execution_summary())?;
-    let first = (configurations.iter())
+    let first = iter_configurations(verifier)
         .find(|configuration| configuration.find_member(member).is_some())?;
     Some(
         first

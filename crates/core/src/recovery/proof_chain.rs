@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use delmora_types::ValidatorIndex;
 use delmora_types::governance::ConfigurationProof;
+use delmora_types::{Hash, ValidatorIndex};
 
 use crate::context::Context;
-use crate::job::Task;
+use crate::job::{Task, VerifiedProofs};
 use crate::message::Status;
 use crate::outbox::Outbox;
-use crate::{Message, timing};
+use crate::{Message, Rejection, timing};
 
 /// A reply has at most this size, or one proof.
 const MAX_REPLY_BYTES: usize = 128 << 10;
@@ -20,6 +20,8 @@ pub(crate) struct ProofChain {
     pub proofs: Vec<ConfigurationProof>,
     /// The number of the last configuration whose valid proof the own chain contradicted.
     pub contradicted_number: Option<u64>,
+    /// The own chain has contradicted a valid proof, so honest replies may not follow from the own proofs.
+    pub has_seen_other_chain: bool,
     /// The current configuration's number, for each of its validators that reported having passed
     /// its first slot without it. It outlives the link, which bans close between two chains.
     disputes: BTreeMap<ValidatorIndex, u64>,
@@ -28,6 +30,9 @@ pub(crate) struct ProofChain {
     /// The peers with an unanswered request. A reply counts after any delay.
     awaited_peers: BTreeSet<ValidatorIndex>,
     next_request_ms: u64,
+    /// The hash of the configuration after which the running job verifies. There is at most one job,
+    /// because they share a queue with the verification of batches.
+    job_start_hash: Option<Hash>,
 }
 
 impl ProofChain {
@@ -74,7 +79,7 @@ impl ProofChain {
     }
 
     fn send_due_request(&mut self, context: &Context, outbox: &mut Outbox) {
-        if context.now.monotonic_ms < self.next_request_ms {
+        if context.now.monotonic_ms < self.next_request_ms || self.job_start_hash.is_some() {
             return;
         }
         let after = self.proofs.len() as u64;
@@ -102,13 +107,50 @@ impl ProofChain {
         proofs: Vec<ConfigurationProof>,
     ) {
         if self.awaited_peers.remove(&sender) {
+            self.start_job(context, outbox, sender, proofs);
+        }
+    }
+
+    /// Has `proofs` of `sender` verified, unless a job runs. They are then requested again.
+    pub fn start_job(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ValidatorIndex,
+        proofs: Vec<ConfigurationProof>,
+    ) {
+        if self.job_start_hash.is_none() && !proofs.is_empty() {
+            let previous = context.membership.get_last_proved().clone();
+            self.job_start_hash = Some(previous.get_hash());
             context.start_job(
                 outbox,
                 Task::VerifyProofs {
-                    previous: context.membership.get_last_proved().clone(),
+                    sender,
+                    previous,
                     proofs,
                 },
             );
+        }
+    }
+
+    /// Bans `sender` for an invalid proof (D9), unless the job started from a configuration that the
+    /// finalized chain does not confirm. An honest validator may be on another chain than that (G6).
+    pub fn finish_job(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ValidatorIndex,
+        result: &VerifiedProofs,
+    ) {
+        let start_hash = self.job_start_hash.take();
+        let mut window = context.membership.get_window().iter();
+        if result.has_invalid_proof
+            && result.proved.is_empty()
+            && !self.has_seen_other_chain
+            && window.any(|committee| Some(committee.get_hash()) == start_hash)
+        {
+            let cause = Rejection::Malformed("invalid configuration proof");
+            outbox.ban_peer(sender, cause, context.now.monotonic_ms);
         }
     }
 }

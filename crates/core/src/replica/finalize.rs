@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use delmora_types::governance::ProvedConfiguration;
 use delmora_types::{CertifiedBlock, ChainState, CommitCertificate, FinalizedBlock, Slot, View};
 
 use super::Replica;
@@ -135,7 +136,11 @@ impl Replica {
         if let Some(proof) =
             governance.build_proof(finalized.block.get_header(), &finalized.certificate)
         {
-            self.add_proofs(vec![(proof, governance.get_configurations()[1].clone())]);
+            let configuration = governance.get_configurations()[1].clone();
+            self.add_proofs(vec![ProvedConfiguration {
+                proof,
+                configuration,
+            }]);
         }
         let context = &mut self.context;
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);

@@ -1,14 +1,13 @@
 //! What a change of the configuration does to the components (G3, G5, G6).
 
-use delmora_types::governance::{GovernanceRecord, TrustedConfiguration};
+use delmora_types::governance::{GovernanceRecord, ProvedConfiguration, TrustedConfiguration};
 use delmora_types::{Configuration, Slot, ValidatorIndex};
 
 use super::Replica;
 use crate::coin_shares::CoinShares;
-use crate::job::ProvedConfigurations;
-use crate::job::Task;
+use crate::job::{Task, VerifiedProofs};
 use crate::message::SyncContent;
-use crate::{Membership, Message, Mutation, Retirement, Role, StopReason};
+use crate::{Action, Membership, Message, Mutation, Retirement, Role, StopReason};
 
 impl Replica {
     /// The driver passes it to the ingress, and links with its peers, before it performs an output.
@@ -16,28 +15,50 @@ impl Replica {
         &self.context.membership
     }
 
-    /// Adds those of `proved` that are new.
-    pub(super) fn add_proofs(&mut self, mut proved: ProvedConfigurations) {
-        let chain = &mut self.proof_chain.proofs;
-        proved.retain(|(_, configuration)| configuration.get_number() > chain.len() as u64);
-        let (proofs, configurations): (Vec<_>, Vec<_>) = proved.into_iter().unzip();
-        if configurations
-            .first()
-            .is_some_and(|first| first.get_number() == chain.len() as u64 + 1)
+    /// Stores the proofs that a job has verified, and has the rest of their reply verified.
+    pub(super) fn handle_verified_proofs(
+        &mut self,
+        sender: ValidatorIndex,
+        mut result: VerifiedProofs,
+    ) {
+        (self.proof_chain).finish_job(&self.context, &mut self.outbox, sender, &result);
+        self.truncate_at_contradiction(&mut result);
+        for ProvedConfiguration {
+            proof,
+            configuration,
+        } in &result.proved
         {
-            chain.extend(proofs);
-            self.context.membership.add_proved(&configurations);
+            let number = configuration.get_number();
+            (self.outbox).emit_action(Action::StoreProof(number, proof.clone().into()));
+        }
+        self.add_proofs(result.proved);
+        self.apply_membership();
+        (self.proof_chain).start_job(&self.context, &mut self.outbox, sender, result.unverified);
+    }
+
+    /// Adds those of `proved` that are new.
+    pub(super) fn add_proofs(&mut self, mut proved: Vec<ProvedConfiguration>) {
+        let chain = &mut self.proof_chain.proofs;
+        let next_number = chain.len() as u64 + 1;
+        proved.retain(|proved| proved.configuration.get_number() >= next_number);
+        if (proved.first()).is_some_and(|first| first.configuration.get_number() == next_number) {
+            let configurations = proved.iter().map(|proved| proved.configuration.clone());
+            self.context.membership.add_proved(configurations);
+            chain.extend(proved.into_iter().map(|proved| proved.proof));
         }
     }
 
-    /// G6: removes the first of `proved` that the finalized chain contradicts, and all later ones.
-    pub(super) fn truncate_at_contradiction(&mut self, proved: &mut ProvedConfigurations) {
+    /// G6: removes the first proof of `result` that the finalized chain contradicts, and all later ones.
+    fn truncate_at_contradiction(&mut self, result: &mut VerifiedProofs) {
         let state = &self.context.chain.state;
-        if let Some(index) = (proved.iter()).position(|(proof, configuration)| {
-            state.contradicts_proof(configuration.get_number(), proof)
+        if let Some(index) = (result.proved.iter()).position(|proved| {
+            state.contradicts_proof(proved.configuration.get_number(), &proved.proof)
         }) {
-            self.proof_chain.contradicted_number = Some(proved[index].1.get_number());
-            proved.truncate(index);
+            let number = result.proved[index].configuration.get_number();
+            self.proof_chain.contradicted_number = Some(number);
+            self.proof_chain.has_seen_other_chain = true;
+            result.proved.truncate(index);
+            result.unverified.clear();
         }
     }
 
@@ -51,12 +72,13 @@ impl Replica {
             return;
         };
         let mut latest = Configuration::clone(&context.genesis);
-        let configurations = Vec::from_iter(proofs[..index].iter().map_while(|proof| {
+        let configurations = proofs[..index].iter().map_while(|proof| {
             latest = proof.build_configuration(&latest).ok()?;
             Some(latest.clone())
-        }));
-        proofs.truncate(configurations.len());
-        context.membership.set_proved(&configurations);
+        });
+        context.membership.set_proved(configurations);
+        proofs.truncate(latest.get_number() as usize);
+        self.proof_chain.has_seen_other_chain = true;
     }
 
     /// See [`crate::Report::contradicted_configuration`].

@@ -92,12 +92,13 @@ impl Restorer {
     }
 
     /// Takes the stored proofs, from that of configuration 1 (G6).
-    pub fn restore_proofs(&mut self, proofs: Vec<ConfigurationProof>) {
+    pub fn restore_proofs(&mut self, mut proofs: Vec<ConfigurationProof>) {
         let replica = &mut self.replica;
-        replica.add_proofs(verify_proofs(
-            replica.context.membership.get_last_proved(),
-            proofs,
-        ));
+        while !proofs.is_empty() {
+            let result = verify_proofs(replica.context.membership.get_last_proved(), proofs);
+            replica.add_proofs(result.proved);
+            proofs = result.unverified;
+        }
         replica.discard_contradicted_proofs();
         replica.apply_membership();
     }

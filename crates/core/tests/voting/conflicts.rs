@@ -40,7 +40,7 @@ fn second_commit_certificate_stops_the_replica_only_if_its_block_differs() {
 }
 
 /// Returns the proof of configuration 1 on a chain whose first block suspends the member.
-fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
+pub fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
     let (network_id, member_key) = (NETWORK.genesis.get_network_id(), &NETWORK.member_keys[0]);
     let batch = GovernanceRecord::sign_suspension(&network_id, member_key, 0).to_batch();
     let mut ledger = MemoryLedger::new(&NETWORK.genesis);

@@ -9,5 +9,6 @@ mod ingress;
 mod leader_views;
 mod overload;
 mod peers;
+mod proofs;
 mod verification;
 mod window;

@@ -59,14 +59,18 @@ impl ProofStore {
     }
 
     /// Forgets the first proof that does not follow from `genesis`, as in a directory of another
-    /// network, and all later ones. Peers supply them again.
+    /// network, and all later ones. Peers supply them again. It normalizes the others, which
+    /// releases through 0.5.0 stored as they had received them.
     pub(super) fn discard_foreign_proofs(mut self, genesis: &Configuration) -> Self {
         let (proofs, mut configuration) = (self.proofs.get_mut(), genesis.clone());
         while let number = configuration.get_number() + 1
-            && let Some(proof) = proofs.get(&number)
+            && let Some(proof) = proofs.get_mut(&number)
         {
             match proof.build_configuration(&configuration) {
-                Ok(next) => configuration = next,
+                Ok(next) => {
+                    *proof = proof.normalize_amendment(&configuration);
+                    configuration = next;
+                }
                 Err(error) => {
                     tracing::warn!(number, %error, "a configuration proof is not of this chain");
                     proofs.split_off(&number);
@@ -92,11 +96,15 @@ impl ProofStore {
         }
     }
 
-    /// Durably stores the verified proof of configuration `number`, unless one of the same
-    /// configuration is stored. Returns whether it was missing, damaged or of another chain.
+    /// Durably stores the verified proof of configuration `number`, unless one with the same
+    /// configuration and amendment is stored. Returns whether it was missing, damaged, padded or of
+    /// another chain.
     pub fn store_proof(&self, number: u64, proof: &ConfigurationProof) -> Result<bool> {
         let get_hash = |proof: &ConfigurationProof| proof.commitment.summary.configuration_hash;
-        if self.proofs.read().get(&number).map(get_hash) == Some(get_hash(proof)) {
+        let is_equivalent = |stored: &ConfigurationProof| {
+            get_hash(stored) == get_hash(proof) && stored.amendment == proof.amendment
+        };
+        if self.proofs.read().get(&number).is_some_and(is_equivalent) {
             return Ok(false);
         }
         self.directory.create_durably()?;

@@ -359,6 +359,29 @@ fn configuration_proof_of_another_network_is_not_served_and_is_replaced() {
     }
 }
 
+/// KB713. Releases through 0.5.0 stored a proof as they had received it.
+#[test]
+fn stored_configuration_proof_is_served_without_its_padding() {
+    let [source, target] = [1, 2].map(|seed| build_machine(seed, false));
+    let list_proofs = |ledger: &Ledger| ledger.get_reader().list_configuration_proofs(0, 9);
+    let proofs = list_proofs(&source.fill_ledger(LAST_SLOT));
+    let mut ledger = target.open_ledger().unwrap();
+    // The start cannot normalize the third proof, since the second is missing.
+    for number in [1, 3] {
+        let mut padded = proofs[number - 1].clone();
+        let unchanged = CHAIN.genesis.get_members()[0].clone();
+        padded.amendment.members.insert(0, unchanged);
+        ledger.store_proof(number as u64, &padded).unwrap();
+    }
+    drop(ledger);
+    let mut ledger = target.open_ledger().unwrap();
+    assert!(list_proofs(&ledger) == proofs[..1]);
+    for (proof, number) in proofs.iter().zip(1..) {
+        ledger.store_proof(number, proof).unwrap();
+    }
+    assert!(list_proofs(&ledger) == proofs);
+}
+
 #[test]
 fn configuration_proof_is_served_only_until_the_own_chain_contradicts_it() {
     let [source, target] = [1, 2].map(|seed| build_machine(seed, false));

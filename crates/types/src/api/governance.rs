@@ -54,15 +54,20 @@ pub struct KeyGeneration {
 }
 
 impl ChangeStatus {
-    /// Returns the unproved result of applying the later ones of `scheduled` to `configuration`.
+    /// Returns the unproved result of applying the later ones of `scheduled` to `configuration`, or
+    /// `configuration` if that result is invalid.
     pub fn apply_amendments(&self, configuration: Configuration) -> Configuration {
-        self.scheduled
-            .iter()
-            .fold(configuration, |previous, amendment| {
-                let is_later = amendment.first_slot > previous.get_first_slot();
-                let next = is_later.then(|| amendment.amend_configuration(&previous).ok());
-                next.flatten().unwrap_or(previous)
-            })
+        let (mut later, mut first_slot) = (Vec::new(), configuration.get_first_slot());
+        for amendment in &self.scheduled {
+            if amendment.first_slot > first_slot {
+                first_slot = amendment.first_slot;
+                later.push(amendment);
+            }
+        }
+        match later.is_empty() {
+            true => configuration,
+            false => Amendment::apply_all(&later, &configuration).unwrap_or(configuration),
+        }
     }
 
     /// Returns the status after the slot of the verified `proof`. Fails unless `schedule` is the

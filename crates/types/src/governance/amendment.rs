@@ -91,6 +91,7 @@ impl Amendment {
             ..
         } = next;
         members.retain(|member| previous.find_member(member.id) != Some(member));
+        members.shrink_to_fit();
         Self {
             first_slot,
             protocol_version,
@@ -106,32 +107,65 @@ impl Amendment {
 
     /// Returns the configuration after `previous`.
     pub(crate) fn amend_configuration(&self, previous: &Configuration) -> Result<Configuration> {
-        let mut contents = previous.get_contents().clone();
-        if !contents.get_rules().has_execution_summary() {
-            contents.version_2_slot = self.first_slot;
-        }
-        contents.number = contents.number.saturating_add(1);
-        (contents.first_slot, contents.protocol_version) = (self.first_slot, self.protocol_version);
-        contents.parameters.max_block_bytes = self.max_block_bytes as usize;
-        contents.parameters.deduplication_window_ms = Some(self.deduplication_window_ms);
-        for member in self.members.iter().cloned() {
-            match contents
-                .members
-                .binary_search_by_key(&member.id, |member| member.id)
-            {
-                Ok(position) => contents.members[position] = member,
-                Err(position) => contents.members.insert(position, member),
+        Self::apply_all(&[self], previous)
+    }
+
+    /// Returns the configuration after `previous` and the consecutive `amendments`. They may be
+    /// unverified, so it sorts the members once and builds no configuration in between.
+    pub(crate) fn apply_all(
+        amendments: &[&Self],
+        previous: &Configuration,
+    ) -> Result<Configuration> {
+        let known = previous.get_contents();
+        let amended = amendments.iter().flat_map(|amendment| &amendment.members);
+        let members = select_last_entries(known.members.iter().chain(amended));
+        let set = (amendments.iter().rev()).find_map(|amendment| amendment.validator_set.as_ref());
+        let mut contents = ConfigurationContents {
+            parameters: known.parameters.clone(),
+            coin_public_key: set.map_or(known.coin_public_key, |set| set.coin_public_key),
+            validators: set.map_or(&known.validators, |set| &set.validators).clone(),
+            members: members.into_iter().cloned().collect(),
+            ..*known
+        };
+        for amendment in amendments {
+            if !contents.get_rules().has_execution_summary() {
+                contents.version_2_slot = amendment.first_slot;
             }
-        }
-        if let Some(ValidatorSet {
-            coin_public_key,
-            validators,
-        }) = self.validator_set.clone()
-        {
-            (contents.coin_public_key, contents.validators) = (coin_public_key, validators);
+            contents.number = contents.number.saturating_add(1);
+            contents.first_slot = amendment.first_slot;
+            contents.protocol_version = amendment.protocol_version;
+            contents.parameters.max_block_bytes = amendment.max_block_bytes as usize;
+            contents.parameters.deduplication_window_ms = Some(amendment.deduplication_window_ms);
         }
         Configuration::from_contents(contents, Some(previous))
     }
+
+    /// Returns what [`Self::compute`] yields for the same result: no entry is overwritten, out of
+    /// order or equal to that of `previous`.
+    fn normalize_entries(&self, previous: &Configuration) -> Self {
+        let members = select_last_entries(self.members.iter()).into_iter();
+        let is_different = |set: &&ValidatorSet| {
+            set.coin_public_key != previous.get_coin_public_key()
+                || set.validators != previous.get_validators()
+        };
+        Self {
+            members: (members.filter(|member| previous.find_member(member.id) != Some(member)))
+                .cloned()
+                .collect(),
+            validator_set: self.validator_set.as_ref().filter(is_different).cloned(),
+            ..*self
+        }
+    }
+}
+
+/// Returns the last of `members` with each id, in ascending order of id.
+fn select_last_entries<'a>(
+    members: impl DoubleEndedIterator<Item = &'a MemberInfo>,
+) -> Vec<&'a MemberInfo> {
+    let mut members = Vec::from_iter(members.rev());
+    members.sort_by_key(|member| member.id);
+    members.dedup_by_key(|member| member.id);
+    members
 }
 
 /// The proof of a configuration by the validators of the one before it.
@@ -160,13 +194,22 @@ pub struct ConfigurationProof {
     pub certificate: CommitCertificate,
 }
 
+/// The result of [`ConfigurationProof::verify`].
+#[derive(Clone, Debug)]
+pub struct ProvedConfiguration {
+    /// The form of the proof to store and to serve. See [`ConfigurationProof::normalize_amendment`].
+    pub proof: ConfigurationProof,
+    /// The configuration that it proves.
+    pub configuration: Configuration,
+}
+
 impl ConfigurationProof {
     /// Returns the configuration after `previous`, whose keys `verifier` has.
     pub fn verify(
         &self,
         previous: &Configuration,
         verifier: &dyn Verifier,
-    ) -> Result<Configuration> {
+    ) -> Result<ProvedConfiguration> {
         let anchor = ChainProof::Anchor {
             header: self.header,
             certificate: self.certificate.clone(),
@@ -177,7 +220,20 @@ impl ConfigurationProof {
             "commitment",
             "it does not yield the anchor {chain_hash}"
         );
-        self.build_configuration(previous)
+        Ok(ProvedConfiguration {
+            configuration: self.build_configuration(previous)?,
+            proof: self.normalize_amendment(previous),
+        })
+    }
+
+    /// Returns this proof with the amendment that the chain has scheduled, if it is valid after
+    /// `previous`. A hash covers only an amendment's result, so a sender can add entries without effect.
+    pub fn normalize_amendment(&self, previous: &Configuration) -> Self {
+        Self {
+            amendment: self.amendment.normalize_entries(previous),
+            certificate: self.certificate.clone(),
+            ..*self
+        }
     }
 
     /// Returns the configuration after `previous` if the commitment has its hash, which fails in

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ConfigurationProof;
+use super::{ConfigurationProof, ProvedConfiguration};
 use crate::api::EvidenceVerifier;
 use crate::attestation::{check_quorum, verify_attestations};
 use crate::error::ensure;
@@ -109,17 +109,21 @@ impl ConfigurationHistory {
         Ok(())
     }
 
-    /// Verifies and adds the proof of the configuration after [`Self::get_latest`].
-    pub fn append_proof(&mut self, proof: &ConfigurationProof) -> Result<()> {
+    /// Verifies and adds the proof of the configuration after [`Self::get_latest`]. Returns the form
+    /// of `proof` to keep.
+    pub fn append_proof(&mut self, proof: &ConfigurationProof) -> Result<ConfigurationProof> {
         let latest = self.get_verifier(Slot(u64::MAX));
-        let configuration = proof.verify(latest.get_configuration(), latest)?;
+        let ProvedConfiguration {
+            proof,
+            configuration,
+        } = proof.verify(latest.get_configuration(), latest)?;
         self.check_trusted_hash(&configuration)?;
         (self.verifiers)
             .dedup_by_key(|verifier| verifier.get_configuration().get_coin_public_key());
         let max_block_bytes = configuration.get_parameters().max_block_bytes;
         self.highest_max_block_bytes = self.highest_max_block_bytes.max(max_block_bytes);
         self.verifiers.push(GenesisVerifier::new(&configuration));
-        Ok(())
+        Ok(proof)
     }
 
     /// Returns a verifier with the validators of `slot`, as far as the proofs so far show. Its
@@ -134,6 +138,11 @@ impl ConfigurationHistory {
     pub fn get_signers(&self, slot: Slot) -> (&Configuration, &dyn Verifier) {
         let verifier = self.get_verifier(slot);
         (verifier.get_configuration(), verifier)
+    }
+
+    /// Returns a configuration with the validators of `slot`, if no later proof can change them.
+    pub fn find_proved_signers(&self, slot: Slot) -> Option<&Configuration> {
+        (slot <= self.get_latest().get_first_slot()).then(|| self.get_signers(slot).0)
     }
 
     /// See [`ChainProof::verify`].

@@ -1,5 +1,6 @@
 //! Configuration changes, the key generation over the chain, and the proofs that clients follow.
 
+mod amendments;
 mod chain;
 mod changes;
 #[path = "../common/mod.rs"]
