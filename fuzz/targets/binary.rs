@@ -52,7 +52,7 @@ fn check_input(input: &[u8]) -> Option<()> {
         6 => decode_canonical::<Record>(bytes).map(drop),
         7 => decode_canonical::<PermanentRecord>(bytes).map(|record| _ = record.compute_log()),
         8 => {
-            // Validators restore a peer's state before they compare it with its commitment.
+            // A false commitment would end the restoration early, so this takes the path of the own disk.
             let snapshot = borsh::from_slice(bytes).ok()?;
             let state = ChainState::from_snapshot(genesis, snapshot).ok()?;
             assert!(!state.encode_schedule(state.get_link().slot).is_empty());
@@ -71,7 +71,11 @@ fn check_input(input: &[u8]) -> Option<()> {
             assert_eq!(decode_receipts(&encoded).unwrap(), receipts);
             None
         }
-        14 => ProvedState::decode_body(genesis, bytes).ok().map(drop),
+        14 => (ReceivedState::decode_body(bytes)
+            .ok()?
+            .restore_state(genesis))
+        .ok()
+        .map(drop),
         15 => decode_canonical::<SlotTrace>(bytes).map(|trace| _ = trace.describe_cause()),
         16 => decode_canonical::<Assertion>(bytes).map(|assertion| _ = assertion.compute_digest()),
         17 => {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use delmora_types::api::{AccountProof, ProvedState, RecordRequest, SettlementStatus};
+use delmora_types::api::{
+    AccountProof, ProvedState, ReceivedState, RecordRequest, SettlementStatus,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::GovernanceRecord;
 use delmora_types::settlement::{AgentAction, AgentRecord, Cycle};
@@ -152,13 +154,15 @@ impl Client {
         let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
         let request_state = async |endpoint: EndpointIndex| {
             let body = pool.connections[endpoint].get_binary(path).await?;
-            let mut proved = ProvedState::decode_body(pool.verifier.get_genesis(), &body)
+            let mut received =
+                ReceivedState::decode_body(&body).map_err(RequestError::from_invalid)?;
+            let verify = || pool.verifier.accept_slot_proof(&mut received.slot_proof);
+            pool.verify_response(endpoint, verify).await?;
+            let proved = (received.restore_state(pool.verifier.get_genesis()))
                 .map_err(RequestError::from_invalid)?;
             let cycles =
                 (proved.state.get_settlement()).map_or(&[][..], |state| state.get_cycles());
             check_selection((proved.slot_proof.header.slot, cycles), (min_slot, cycle))?;
-            let verify = || pool.verifier.accept_slot_proof(&mut proved.slot_proof);
-            pool.verify_response(endpoint, verify).await?;
             Ok(proved)
         };
         let (_, proved) = pool

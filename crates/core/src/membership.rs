@@ -206,6 +206,11 @@ impl Membership {
         slot <= self.get_last_proved().get_first_slot() || self.find_scheduled(slot).is_some()
     }
 
+    /// Returns a committee with the validators of `slot`, if they are known.
+    pub(crate) fn find_signers(&self, slot: Slot) -> Option<&Configuration> {
+        self.is_known(slot).then(|| &***self.get_committee(slot))
+    }
+
     /// Returns whether `validator` is known to be one of those of `slot`.
     pub(crate) fn is_signer(&self, validator: ValidatorIndex, slot: Slot) -> bool {
         self.is_known(slot) && self.get_committee(slot).has_validator(validator)

@@ -24,7 +24,9 @@ pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use result_encoding::PartialResponse;
 pub use seal_schedule::SealSchedule;
-pub use settlement::{AccountProof, AllAccountsProof, ProvedState, SettlementStatus};
+pub use settlement::{
+    AccountProof, AllAccountsProof, ProvedState, ReceivedState, SettlementStatus,
+};
 pub use slot_trace::SlotTrace;
 pub use statement::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,

@@ -97,6 +97,13 @@ impl CommitCertificate {
             .verify(&message, configuration.get_quorum(), verifier)
     }
 
+    /// Returns whether the signers are a quorum of `configuration`, that of `slot`, and all in it. An
+    /// index never changes its key, so this completes a [`Self::verify`] under another configuration.
+    pub fn has_quorum(&self, configuration: &Configuration) -> bool {
+        self.signatures.len() >= configuration.get_quorum()
+            && (self.signatures.iter()).all(|(signer, _)| configuration.has_validator(signer))
+    }
+
     /// Requires that this certificate names `header`'s slot and hash. Signatures are not checked.
     pub fn check_header(&self, header: &Header) -> Result<()> {
         let (slot, block_hash) = (header.slot, header.compute_hash());

@@ -1,5 +1,7 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
+mod schedule;
+
 use std::borrow::Cow;
 use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
@@ -174,7 +176,7 @@ impl ChainState {
         (self.identity.as_ref()).filter(|identity| identity.first_slot <= slot)
     }
 
-    /// Restores a state. One from a peer needs [`Self::check_commitment`].
+    /// Restores a state from the own disk. One from a peer needs [`Self::from_received_snapshot`].
     pub fn from_snapshot(genesis: &Genesis, snapshot: ChainSnapshot) -> Result<Self> {
         ensure!(
             !snapshot.links.is_empty(),
@@ -273,19 +275,13 @@ impl ChainState {
 
     /// Returns the preimage of the `schedule_hash` of `slot`, the last one.
     pub fn encode_schedule(&self, slot: Slot) -> Vec<u8> {
-        let earlier_links =
-            &self.links[..self.links.len() - usize::from(self.get_link().slot == slot)];
-        let mut bytes = Vec::new();
-        codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
-        bytes.extend(codec::encode_value(&self.leaders));
-        bytes.extend(self.governance.encode_state(slot));
-        if let Some(identity) = self.get_committed_identity(slot) {
-            bytes.extend(identity.compute_hash(self.statements.get_salt_seed()).0);
-        }
-        if let Some(settlement) = &self.settlement {
-            bytes.extend(settlement.compute_hash(self.statements.get_salt_seed()).0);
-        }
-        bytes
+        let salt_seed = self.statements.get_salt_seed();
+        let hashes = [
+            (self.get_committed_identity(slot)).map(|identity| identity.compute_hash(salt_seed)),
+            (self.get_settlement()).map(|settlement| settlement.compute_hash(salt_seed)),
+        ];
+        let governance = self.governance.to_snapshot();
+        schedule::encode_parts(slot, &self.links, &self.leaders, &governance, hashes)
     }
 
     /// Returns the governance state in a result of [`Self::encode_schedule`].

@@ -20,7 +20,7 @@ pub(crate) use self::state_exchange::StateExchange;
 pub(crate) use self::status::StatusSchedule;
 pub(crate) use self::sync::Synchronizer;
 pub use self::sync::{
-    GapRules, GapVerifier, History, build_sync_reply, get_anchored_state_slot,
+    GapRules, GapVerifier, History, StateRefusal, build_sync_reply, get_anchored_state_slot,
     get_default_serving_rate, get_max_block_restoration_bytes, get_max_key_list_bytes,
     get_max_range_sync_bytes, get_max_replayed_lag, get_restoration_pause_ms, restore_state,
 };

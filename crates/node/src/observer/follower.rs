@@ -10,7 +10,9 @@ use delmora_core::{
     StopReason, VerifiedState, get_anchored_state_slot, get_max_replayed_lag, restore_state,
 };
 use delmora_persistence::LedgerTask;
-use delmora_types::{CertifiedBlock, ChainLink, Configuration, FinalizedBlock, Slot};
+use delmora_types::{
+    CertifiedBlock, ChainLink, CommitCertificate, Configuration, FinalizedBlock, Slot,
+};
 
 use super::range_sync::{RangeSync, is_behind};
 use super::retry::pause_after_error;
@@ -81,6 +83,7 @@ impl Delivery<'_> {
         while let Some(certified) = next {
             if certified.certificate.slot > self.state.get_progress().delivered_slot {
                 self.wait_for_capacity().await;
+                self.check_certificate(&certified.certificate).await?;
                 self.deliver_block(certified, None);
             }
             next = range_sync.fetch_next_block().await?;
@@ -96,6 +99,12 @@ impl Delivery<'_> {
             self.wait_for_capacity().await;
             match follower.next_block().await {
                 Ok(finalized) => {
+                    let finalized = finalized.expect("the range has no end");
+                    if let Err(error) = self.check_certificate(&finalized.certificate).await {
+                        pause_after_error("fetch the next block", error, &mut throttle).await;
+                        follower = state.sources.follow_blocks(finalized.link.slot);
+                        continue;
+                    }
                     if let Some(evidence) = follower.build_evidence() {
                         state.insert_proof(evidence.proof);
                     }
@@ -105,7 +114,7 @@ impl Delivery<'_> {
                         certificate,
                         link,
                         ..
-                    } = finalized.expect("the range has no end");
+                    } = finalized;
                     self.deliver_block(CertifiedBlock { block, certificate }, Some(link));
                 }
                 Err(error) => pause_after_error("fetch the next block", error, &mut throttle).await,
@@ -131,6 +140,21 @@ impl Delivery<'_> {
             _ = (self.state.node.stop_reason).set(StopReason::UnsupportedVersion { version, slot });
             std::future::pending().await
         }
+    }
+
+    /// Requires that the verified `certificate` of the next slot is from a quorum of that slot. A source
+    /// that withholds a configuration can pass off a quorum of an earlier set, so a failure asks all for it.
+    async fn check_certificate(&self, certificate: &CommitCertificate) -> Result<(), Error> {
+        let (chain_state, slot) = (self.state.node.reader.get_state(), certificate.slot);
+        if certificate.has_quorum(chain_state.get_governance().get_configuration(slot)) {
+            return Ok(());
+        }
+        self.state.sources.update_configuration().await?;
+        Err(Error::Unavailable {
+            last_failure: format!(
+                "the certificate of slot {slot} is not from a quorum of that slot"
+            ),
+        })
     }
 
     /// With `proved_link`, the ledger stores the block only if its execution yields that.
@@ -213,11 +237,13 @@ async fn fetch_state(state: &ObserverState) -> Result<VerifiedState, Error> {
     let SyncPayload::State(snapshot, tip) = &reply.payload else {
         unreachable!("a payload matches its request");
     };
-    let reject_state = || sources.reject_source(reply.source, "the state is not on the chain");
-    let verified =
-        restore_state(genesis, &state.sync_config, snapshot, tip).ok_or_else(reject_state)?;
-    match sources.fetch_chain_hash(tip.link.slot).await? == tip.link.chain_hash {
-        true => Ok(verified),
-        false => Err(reject_state()),
+    let reject_state = |reason: &str| sources.reject_source(reply.source, reason);
+    let slot = tip.link.slot;
+    if sources.fetch_chain_hash(slot).await? != tip.link.chain_hash {
+        return Err(reject_state("the state is not on the chain"));
     }
+    let history = state.verifier.get_history();
+    let signers = history.find_proved_signers(slot);
+    restore_state(genesis, &state.sync_config, snapshot, tip, signers)
+        .map_err(|refusal| reject_state(&refusal.to_string()))
 }

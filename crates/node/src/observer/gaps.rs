@@ -65,12 +65,34 @@ fn apply_rules<T>(state: &ObserverState, apply: impl FnOnce(GapRules<'_>) -> T) 
     })
 }
 
+/// Succeeds once the proofs show the validators through `slot`, which is finalized. Until then a quorum
+/// of an earlier set would pass for the certificate of a block.
+async fn fetch_missing_proofs(state: &ObserverState, slot: Slot) -> Result<(), Error> {
+    let chain_state = state.node.reader.get_state();
+    let number = chain_state.get_governance().get_configurations()[0].get_number();
+    let has_proofs = || {
+        let history = state.verifier.get_history();
+        history.get_latest().get_number() >= number || history.find_proved_signers(slot).is_some()
+    };
+    if !has_proofs() {
+        state.history_sources.update_configuration().await?;
+    }
+    has_proofs()
+        .then_some(())
+        .ok_or_else(|| Error::Unavailable {
+            last_failure: format!("no source proves configuration {number}"),
+        })
+}
+
 /// Returns when `gap` is filled, or storage lists it differently.
 async fn fill_gap(
     state: &Arc<ObserverState>,
     repair: &RepairChannels,
     mut gap: Gap,
 ) -> Result<(), Error> {
+    if gap.content == GapContent::Blocks {
+        fetch_missing_proofs(state, gap.last).await?;
+    }
     let mut chain_hash = match gap.last_chain_hash {
         Some(chain_hash) => chain_hash,
         None => state.history_sources.fetch_chain_hash(gap.last).await?,

@@ -134,16 +134,36 @@ impl ProvedState {
     pub fn encode_body(state: &ChainState, slot_proof: &SlotProof) -> Vec<u8> {
         crate::codec::encode_value(&(slot_proof, state.to_snapshot()))
     }
+}
 
-    /// Decodes that body, and verifies everything but the signatures of `slot_proof`.
-    pub fn decode_body(genesis: &Genesis, bytes: &[u8]) -> Result<Self> {
-        let (slot_proof, snapshot): (Arc<SlotProof>, ChainSnapshot) =
-            crate::codec::decode_value("state", bytes)?;
+/// The decoded body of `GET /v1/settlement/state`, of which nothing is verified.
+pub struct ReceivedState {
+    /// The proof of the state's slot.
+    pub slot_proof: Arc<SlotProof>,
+    snapshot: ChainSnapshot,
+}
+
+impl ReceivedState {
+    /// Decodes a result of [`ProvedState::encode_body`].
+    pub fn decode_body(bytes: &[u8]) -> Result<Self> {
+        let (slot_proof, snapshot) = crate::codec::decode_value("state", bytes)?;
+        Ok(Self {
+            slot_proof,
+            snapshot,
+        })
+    }
+
+    /// Requires that `slot_proof`, whose signatures the caller has verified, commits to the state.
+    pub fn restore_state(self, genesis: &Genesis) -> Result<ProvedState> {
+        let Self {
+            slot_proof,
+            snapshot,
+        } = self;
         let commitment = slot_proof.get_commitment().ok_or_else(|| {
             crate::Error::reject_field("slot_proof", "protocol version 1 commits to no state")
         })?;
-        let state = ChainState::from_snapshot(genesis, snapshot)?;
-        state.check_commitment(&slot_proof.header, commitment)?;
-        Ok(Self { state, slot_proof })
+        let state =
+            ChainState::from_received_snapshot(genesis, &snapshot, &slot_proof.header, commitment)?;
+        Ok(ProvedState { state, slot_proof })
     }
 }

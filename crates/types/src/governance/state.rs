@@ -13,7 +13,7 @@ use super::revoked_keys::RevokedKeys;
 use super::{
     Amendment, Change, ConfigurationProof, EncryptedShares, Operation, Participant, ValidatorChange,
 };
-use crate::error::ensure;
+use crate::error::{check_range, ensure};
 use crate::{
     ChainLink, CoinSecretShare, CommitCertificate, Configuration, ConfigurationContents,
     FinalizedBlock, Genesis, Hash, Header, Result, SecretKey, Slot, SlotCommitment, ValidatorIndex,
@@ -74,6 +74,20 @@ impl BorshDeserialize for GovernanceSnapshot {
 }
 
 impl GovernanceSnapshot {
+    /// Returns the bytes that the `schedule_hash` of `slot` covers.
+    pub(crate) fn encode_state(&self, slot: Slot) -> Vec<u8> {
+        let Some(index) = self.find_scheduled_index(slot) else {
+            return codec::encode_value(self);
+        };
+        let mut state = self.clone();
+        state.scheduled[index].evidence = None;
+        codec::encode_value(&state)
+    }
+
+    fn find_scheduled_index(&self, slot: Slot) -> Option<usize> {
+        (self.scheduled.iter()).position(|scheduled| scheduled.slot == slot)
+    }
+
     fn check_cancellation(&self, change: &Change) -> Result<()> {
         ensure!(
             self.validator_change.is_some()
@@ -111,6 +125,9 @@ impl Governance {
         mut state: Arc<GovernanceSnapshot>,
     ) -> Result<Self> {
         let initial = genesis.get_parameters();
+        // Each yields a configuration with its own list of all members.
+        let (max_count, count) = (initial.window, state.scheduled.len() as u64);
+        check_range("scheduled amendment count", count, 0..=max_count)?;
         if (initial.permanent_id_quota.is_some() || initial.settlement.is_some())
             && let Some(anchored) = &mut Arc::make_mut(&mut state).anchored
         {
@@ -139,22 +156,10 @@ impl Governance {
         self.state.clone()
     }
 
-    /// Returns the bytes that the `schedule_hash` of `slot` covers.
-    pub(crate) fn encode_state(&self, slot: Slot) -> Vec<u8> {
-        let mut governance = self.clone();
-        governance.set_evidence(slot, None);
-        codec::encode_value(&governance.state)
-    }
-
     /// Completes the amendment that `slot` scheduled, if any.
     pub(crate) fn set_evidence(&mut self, slot: Slot, evidence: Option<(Hash, SlotCommitment)>) {
-        if let Some(position) = self
-            .state
-            .scheduled
-            .iter()
-            .position(|scheduled| scheduled.slot == slot)
-        {
-            Arc::make_mut(&mut self.state).scheduled[position].evidence = evidence;
+        if let Some(index) = self.state.find_scheduled_index(slot) {
+            Arc::make_mut(&mut self.state).scheduled[index].evidence = evidence;
         }
     }
 

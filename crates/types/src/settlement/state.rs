@@ -7,12 +7,11 @@ use super::account::{Account, Cycle, sum_unsettled, write_account_message};
 use super::book::{Book, Column};
 use super::cap_check::{CapCheck, Headroom, find_parties};
 use super::record::{AgentAction, AgentRecord, CapSetting};
-use super::stored::StoredSettlement;
+use super::stored::{StoredSettlement, salt_shared_hash};
 use super::terms::{InitialSettlement, SettlementTerms};
 use crate::governance::{GovernanceRecord, Operation};
 use crate::{
     Batch, Block, Configuration, Hash, MemberId, MemberInfo, Outcome, Result, Signature, Slot,
-    codec,
 };
 
 /// The caps, totals and cycles of all members. Cheap to clone.
@@ -196,10 +195,7 @@ impl SettlementState {
 
     /// Returns what `schedule_hash` covers. `salt_seed` keeps members from testing guesses about caps.
     pub(crate) fn compute_hash(&self, salt_seed: Option<Hash>) -> Hash {
-        Hash::compute_in_domain(
-            "delmora/v4/settlement",
-            &[&codec::encode_value(&(salt_seed, self.shared_hash))],
-        )
+        salt_shared_hash(self.shared_hash, salt_seed)
     }
 
     /// Returns why `slot`, the next one, must not execute `record` in a block stamped `timestamp_ms`.

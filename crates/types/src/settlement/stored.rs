@@ -35,7 +35,18 @@ fn build_open_cycle(number: u64, first_slot: Slot) -> Cycle {
     }
 }
 
+/// Returns what `schedule_hash` covers of a state whose [`StoredSettlement::hash_without_totals`] is `shared_hash`.
+pub(super) fn salt_shared_hash(shared_hash: Hash, salt_seed: Option<Hash>) -> Hash {
+    let bytes = codec::encode_value(&(salt_seed, shared_hash));
+    Hash::compute_in_domain("delmora/v4/settlement", &[&bytes])
+}
+
 impl StoredSettlement {
+    /// See [`super::SettlementState::compute_hash`].
+    pub(crate) fn compute_hash(&self, salt_seed: Option<Hash>) -> Hash {
+        salt_shared_hash(self.hash_without_totals(), salt_seed)
+    }
+
     pub(super) fn new(first_slot: Slot) -> Self {
         Self {
             terms: SettlementTerms::default(),

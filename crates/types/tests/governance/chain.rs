@@ -126,7 +126,7 @@ impl Chain {
             let valid = serde_json::from_value(serde_json::json!(proof)).unwrap();
             proof.amendment.first_slot = proof.amendment.first_slot.next();
             assert_error_contains(self.history.append_proof(&proof), "amendment");
-            self.history.append_proof(&valid).unwrap();
+            assert_eq!(self.history.append_proof(&valid).unwrap(), valid);
             assert!(self.history.append_proof(&valid).is_err());
             self.proofs.push(valid);
         }
@@ -153,7 +153,8 @@ impl Chain {
         let restored = ChainState::from_snapshot(&self.network.genesis, snapshot.unwrap()).unwrap();
         assert_eq!(restored, self.ledger.state);
         if let Some(commitment) = finalized.get_commitment() {
-            restored.check_commitment(&header, &commitment).unwrap();
+            let (genesis, snapshot) = (&self.network.genesis, restored.to_snapshot());
+            ChainState::from_received_snapshot(genesis, &snapshot, &header, &commitment).unwrap();
         }
         finalized
     }

@@ -10,6 +10,7 @@ mod governance_keys;
 mod key_generation;
 mod key_overlap;
 mod privacy;
+mod snapshots;
 mod statement_limit;
 mod trust;
 mod version_4;

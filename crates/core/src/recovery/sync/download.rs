@@ -170,8 +170,12 @@ impl Download {
         self.pieces.pop_front();
     }
 
-    /// Fetches the first piece again, and all others that its sender supplied.
-    pub fn reject_first_payload(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// Fetches the first piece again, and all others that its sender supplied. Returns that sender.
+    pub fn reject_first_payload(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> ValidatorIndex {
         let PieceState::Received { peer: sender, .. } = self.pieces[0].state else {
             unreachable!("the first piece has a payload");
         };
@@ -182,6 +186,7 @@ impl Download {
                 piece.state = PieceState::Queued;
             }
         }
+        sender
     }
 
     /// Shortens a piece to its newest `slot_count` slots, and queues the rest behind it.

@@ -7,7 +7,7 @@ use super::download::{Download, WindowLimits};
 use super::gap_verifier::{GapRules, GapVerifier};
 use crate::Restoration;
 use crate::context::Context;
-use crate::message::{SyncContent, SyncRequest};
+use crate::message::{SyncContent, SyncPayload, SyncRequest};
 use crate::outbox::Outbox;
 
 /// The pieces that one [`Restoration`] combines.
@@ -26,6 +26,18 @@ pub(super) fn get_gap_rules(context: &Context) -> GapRules<'_> {
         configuration: &context.committee,
         state: &context.chain.state,
     }
+}
+
+/// Returns whether each block that `payload` adds to the archive has a quorum of its slot, or `None`
+/// until the proofs show those validators. The ingress accepts a quorum of the last known set meanwhile.
+fn check_certificates(context: &Context, gap: &Gap, payload: &SyncPayload) -> Option<bool> {
+    let (GapContent::Blocks, SyncPayload::FinalizedBlocks(blocks)) = (gap.content, payload) else {
+        return Some(true);
+    };
+    blocks.iter().try_fold(true, |has_quorums, block| {
+        let signers = context.membership.find_signers(block.link.slot)?;
+        Some(has_quorums && block.certificate.has_quorum(signers))
+    })
 }
 
 impl GapFill {
@@ -94,7 +106,10 @@ impl GapFill {
             let Some(payload) = self.download.get_first_payload() else {
                 break;
             };
-            if !verifier.accept_payload(payload) {
+            let Some(has_quorums) = check_certificates(context, gap, payload) else {
+                break;
+            };
+            if !has_quorums || !verifier.accept_payload(payload) {
                 self.download.reject_first_payload(context, outbox);
                 break;
             }

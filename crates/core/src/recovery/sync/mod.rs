@@ -25,7 +25,9 @@ pub(super) use self::range_sync::get_last_distant_slot;
 pub use self::range_sync::get_max_range_sync_bytes;
 pub use self::reply::{History, build_sync_reply, get_default_serving_rate};
 use self::state_sync::StateSync;
-pub use self::state_sync::{get_anchored_state_slot, get_max_replayed_lag, restore_state};
+pub use self::state_sync::{
+    StateRefusal, get_anchored_state_slot, get_max_replayed_lag, restore_state,
+};
 use crate::context::Context;
 use crate::data::BlockStore;
 use crate::message::{SyncPayload, SyncReply};

@@ -100,7 +100,10 @@ impl RangeSync {
         };
         // Blocks can be larger than those from which the number of requests was estimated.
         let slot = received[0].certificate.slot;
-        if !has_room(context, blocks, slot) {
+        // The ingress may have checked the certificate before the validators of `slot` were known.
+        let has_quorum = (context.membership.find_signers(slot))
+            .is_some_and(|signers| received[0].certificate.has_quorum(signers));
+        if !has_quorum || !has_room(context, blocks, slot) {
             received.clear();
         }
         self.download.retain_pieces(|other| other != slot);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock, Genesis, Parameters, Slot};
+use delmora_types::{
+    ChainSnapshot, ChainState, Configuration, FinalizedBlock, Genesis, Parameters, Slot,
+};
 
 use super::download::{Download, WindowLimits};
 use super::reply::MAX_SAVED_STATE_INTERVAL;
@@ -10,7 +12,7 @@ use super::state_confirmation::StateConfirmation;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload};
 use crate::outbox::Outbox;
-use crate::{Config, Mutation, VerifiedState};
+use crate::{Config, Mutation, Rejection, VerifiedState};
 
 /// Returns the lag beyond which a state and its key lists are cheaper than executing the missing
 /// blocks, or `None` under protocol version 1, which has no state sync.
@@ -29,16 +31,42 @@ fn is_far_behind(context: &Context) -> bool {
         .is_some_and(|lag| context.peers.get_honest_finalized() > context.chain.delivered + lag)
 }
 
-/// Returns the state if the chain hash of `tip` commits to it. The caller confirms that hash.
+/// Why [`restore_state`] refused a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateRefusal {
+    #[error("the state is not the one that its block commits to")]
+    FalseState,
+    #[error("the certificate of the state's block is not from a quorum of its slot")]
+    FalseCertificate,
+    /// An honest peer can cause it.
+    #[error("the state's slot has no commitment, or its validators are not known yet")]
+    Unverifiable,
+}
+
+/// Returns the state if `tip` commits to it. The caller has confirmed the chain hash of `tip`, and has
+/// verified its signatures, perhaps under an earlier set. `signers` has the set of its slot, if known.
 pub fn restore_state(
     genesis: &Genesis,
     config: &Config,
     snapshot: &ChainSnapshot,
     tip: &FinalizedBlock,
-) -> Option<VerifiedState> {
-    let state = ChainState::from_snapshot(genesis, snapshot.clone()).ok()?;
-    let result = state.check_commitment(tip.block.get_header(), &tip.get_commitment()?);
-    (result.is_ok() || config.is_mutated(Mutation::SkipStateCheck)).then(|| VerifiedState {
+    signers: Option<&Configuration>,
+) -> Result<VerifiedState, StateRefusal> {
+    let (header, commitment) = (tip.block.get_header(), tip.get_commitment());
+    let commitment = commitment.ok_or(StateRefusal::Unverifiable)?;
+    let state = match config.is_mutated(Mutation::SkipStateCheck) {
+        true => ChainState::from_snapshot(genesis, snapshot.clone()),
+        false => ChainState::from_received_snapshot(genesis, snapshot, header, &commitment),
+    };
+    let state = state.map_err(|_| StateRefusal::FalseState)?;
+    // The state after the last slot of a configuration no longer has that configuration.
+    let own_signers = Some(state.get_governance().get_configuration(header.slot))
+        .filter(|configuration| configuration.get_first_slot() <= header.slot);
+    let signers = own_signers.or(signers).ok_or(StateRefusal::Unverifiable)?;
+    if !tip.certificate.has_quorum(signers) {
+        return Err(StateRefusal::FalseCertificate);
+    }
+    Ok(VerifiedState {
         state: Arc::new(state),
         tip: tip.clone(),
     })
@@ -104,14 +132,22 @@ impl StateSync {
         let confirmation = (self.confirmation)
             .get_or_insert_with(|| StateConfirmation::new(context, id, tip.link));
         let is_confirmed = confirmation.poll_result(context, outbox)?;
-        let verified = is_confirmed
-            .then(|| restore_state(&context.genesis, &context.config, snapshot, tip))
-            .flatten();
+        let signers = context.membership.find_signers(tip.link.slot);
+        let result = match is_confirmed {
+            true => restore_state(&context.genesis, &context.config, snapshot, tip, signers),
+            false => Err(StateRefusal::Unverifiable),
+        };
         self.confirmation = None;
-        match verified {
-            Some(_) => self.download.accept_first_payload(),
-            None => self.download.reject_first_payload(context, outbox),
+        let Err(refusal) = result else {
+            self.download.accept_first_payload();
+            return result.ok();
+        };
+        let sender = self.download.reject_first_payload(context, outbox);
+        // Release 0.5.0 can store and serve a false certificate, so only a false state is misbehavior.
+        if refusal == StateRefusal::FalseState {
+            let cause = Rejection::Malformed("state does not match its block's commitment");
+            outbox.ban_peer(sender, cause, context.now.monotonic_ms);
         }
-        verified
+        None
     }
 }
