@@ -108,6 +108,22 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Removes the items that `predicate` rejects, without a charge.
+    pub(crate) fn retain_items(&mut self, predicate: impl Fn(&T) -> bool) {
+        self.waiting_peers.retain(|peer| {
+            let queue = &mut self.queues[*peer];
+            queue.retain(|(item, _)| predicate(item));
+            queue.shrink_to(IDLE_CAPACITY.max(4 * queue.len()));
+            !queue.is_empty()
+        });
+    }
+
+    pub(crate) fn count_items(&self) -> usize {
+        (self.waiting_peers.iter())
+            .map(|peer| self.queues[*peer].len())
+            .sum()
+    }
+
     /// Removes the next item and charges its peer, unless all waiting peers are over their share.
     pub fn pop_item(&mut self, now_ms: u64) -> Option<T> {
         if self.is_empty() {

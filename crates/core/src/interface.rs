@@ -316,6 +316,8 @@ pub struct Footprint {
     pub manifest_count: usize,
     pub pool_entry_count: usize,
     pub pool_bytes: usize,
+    /// The offers that wait to be forwarded. Their batches count in `pool_bytes`.
+    pub relay_entry_count: usize,
     /// Bytes of own transfers that are queued or sealed, and not finalized.
     pub pending_bytes: usize,
 }

@@ -204,6 +204,7 @@ impl Replica {
             .blocks
             .remove_old_slots(&mut self.store.pool, finalized);
         self.store.pool.remove_expired(finalized);
+        self.relay.remove_expired(&self.store.pool);
         self.state_exchange
             .request_dropped_state(context, &mut self.outbox);
         for peer in context.get_all_peers() {

@@ -233,6 +233,11 @@ impl Harness {
         }
     }
 
+    /// Like [`Self::advance_clock`], without a poll in between.
+    pub fn skip_time(&mut self, duration_ms: u64) {
+        self.now_ms += duration_ms;
+    }
+
     /// Ends the stalled jobs.
     pub fn complete_jobs(&mut self) {
         for job in self.stalled_jobs.replace(Vec::new()).into_iter().flatten() {

@@ -10,5 +10,6 @@ mod leader_views;
 mod overload;
 mod peers;
 mod proofs;
+mod repeated_offers;
 mod verification;
 mod window;

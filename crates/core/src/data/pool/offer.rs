@@ -24,6 +24,8 @@ pub(in crate::data) struct Offer {
     /// How often this validator has forwarded it, and when it may again.
     pub forward_count: u32,
     pub next_forward_ms: u64,
+    pub is_in_relay_queue: bool,
+    pub is_in_standby_queue: bool,
 }
 
 /// An offer of a batch that no finalized block contains.

@@ -59,7 +59,7 @@ impl Pool {
             *get_valid_range_ms(transfer, rules).end() < start_ms.saturating_sub(lifetime_ms)
         };
         for (batch, outcomes) in iter_batch_outcomes(finalized) {
-            self.record_batch_outcomes(batch, outcomes, is_stale);
+            self.record_batch_outcomes(finalized.link.slot, batch, outcomes, is_stale);
         }
         self.accounts.close_block();
         self.delivered_bytes = self.delivered_bytes.split_off(&next);
@@ -67,6 +67,7 @@ impl Pool {
 
     fn record_batch_outcomes(
         &mut self,
+        slot: Slot,
         batch: &Batch,
         outcomes: &[Outcome],
         is_stale: impl Fn(TransferRef<'_>) -> bool,
@@ -104,9 +105,9 @@ impl Pool {
             self.accounts
                 .record_bytes(offer.envelope.origin, applied_bytes, wasted_bytes);
         }
-        // Its origin may seal the same transfers again, which gives the same digest.
+        // Its origin may seal the same transfers again, which gives the same digest and a later target.
         if !outcomes.iter().copied().any(is_decisive) {
-            entry.retired_until = None;
+            (entry.retired_until, entry.finalized_slot) = (None, Some(slot));
         }
     }
 
