@@ -359,6 +359,7 @@ impl Simulation {
                 );
             }
             Action::StoreProof(number, proof) => {
+                self.check_stored_proof(node, &proof)?;
                 self.submit_ledger_task(node, 0, LedgerTask::StoreProof(number, proof))
             }
             Action::Stop(reason) => require!(

@@ -3,7 +3,8 @@
 use delmora_core::message::{MAX_BATCH_BYTES, VoteKind};
 use delmora_core::{Footprint, Message, Record};
 use delmora_persistence::WalGroup;
-use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
+use delmora_types::governance::ConfigurationProof;
+use delmora_types::{CertifiedBlock, CommitCertificate, Slot, ValidatorIndex};
 
 use crate::queue::NodeIndex;
 use crate::scenario::START_WALL_MS;
@@ -209,6 +210,47 @@ impl Simulation {
         Ok(())
     }
 
+    /// P2: a certificate that an honest validator stores is from a quorum of the validators of its slot.
+    pub(crate) fn check_stored_certificate(
+        &self,
+        node: NodeIndex,
+        certificate: &CommitCertificate,
+    ) -> Verdict {
+        let committee = self.chain.get_committee(certificate.slot);
+        let signers =
+            (certificate.signatures.iter()).filter(|(signer, _)| committee.has_validator(*signer));
+        let (count, quorum) = (signers.count(), committee.get_quorum());
+        require!(
+            !self.nodes[node].is_honest
+                || (count >= quorum && count == certificate.signatures.len()),
+            Agreement,
+            "node {node} stores a certificate of slot {} with {count} of its validators, and the quorum is {quorum}",
+            certificate.slot
+        );
+        Ok(())
+    }
+
+    /// G6: a stored proof has the amendment that the chain scheduled, and nothing else.
+    pub(crate) fn check_stored_proof(
+        &self,
+        node: NodeIndex,
+        proof: &ConfigurationProof,
+    ) -> Verdict {
+        let slot = proof
+            .header
+            .slot
+            .saturating_sub(1)
+            .min(self.chain.get_tip());
+        let mut scheduled = self.chain.get_state(slot).get_governance().iter_scheduled();
+        require!(
+            scheduled.any(|amendment| *amendment == proof.amendment),
+            Agreement,
+            "node {node} stores an amendment that the chain did not schedule: {:?}",
+            proof.amendment
+        );
+        Ok(())
+    }
+
     /// D4 and D7, for a validator that holds `block_count` certified blocks. Honest origins share one
     /// credit. The `k`-th Byzantine origin to fill its share gets a `k`-th of another, and has a fetch
     /// quota. Every origin can exceed its share by one batch.
@@ -240,7 +282,9 @@ impl Simulation {
             instance_count,
             timer_count,
             manifest_count,
+            pool_entry_count,
             pool_bytes,
+            relay_entry_count,
             ..
         } = footprint;
         // After a restart, the WAL may hold slots above the window of the shortened archive.
@@ -251,7 +295,11 @@ impl Simulation {
             .min((lag_slot_count + ACTIVE_SLOT_COUNT) as usize)
             .max(restored_count.0 as usize);
         let max_pool_bytes = self.compute_max_pool_bytes(block_count);
+        // Each of the relay's two queues has at most one entry for each offer. Honest origins rarely share a batch.
+        let max_offer_count =
+            pool_entry_count * (1 + self.history.byzantine.len()) + self.scenario.validator_count;
         let is_bounded = instance_count <= window
+            && relay_entry_count <= 2 * max_offer_count
             && pool_bytes <= max_pool_bytes
             && timer_count <= 5 * window + 16
             && manifest_count <= 16 * window * self.scenario.validator_count;

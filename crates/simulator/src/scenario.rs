@@ -220,6 +220,10 @@ fn sample_config(random: &mut impl Rng) -> Config {
 }
 
 impl Scenario {
+    /// The Byzantine validators of each odd seed from this one on also make one or all of the attacks on
+    /// what their peers decode, store and queue.
+    pub const FIRST_RESOURCE_ATTACK_SEED: u64 = 1_000;
+
     /// Returns an honest network with the production defaults, under a light load.
     pub fn new(seed: u64, validator_count: usize) -> Self {
         assert!(
@@ -359,6 +363,14 @@ impl Scenario {
             && let Some(&(validator, _)) = scenario.misbehaviors.first()
         {
             (scenario.misbehaviors).push((validator, Misbehavior::Censor));
+        }
+        if seed >= Self::FIRST_RESOURCE_ATTACK_SEED && seed % 2 == 1 {
+            let attacks = &Misbehavior::RESOURCE_ATTACKS;
+            let index = (seed / 2 % (attacks.len() as u64 + 1)) as usize;
+            for validator in scenario.get_byzantine_validators().iter() {
+                let selected = attacks.get(index..=index).unwrap_or(attacks);
+                (scenario.misbehaviors).extend(selected.iter().map(|attack| (validator, *attack)));
+            }
         }
         if seed % 3 == 1 {
             // Short outages then end in a state sync (R11).

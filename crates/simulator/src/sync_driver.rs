@@ -152,6 +152,7 @@ impl Simulation {
             Agreement,
             "node {node} installs a false state of slot {slot}"
         );
+        self.check_stored_certificate(node, &verified.tip.certificate)?;
         let delivered = std::mem::replace(&mut self.get_running_process(node).delivered, slot);
         require!(
             delivered < slot,
@@ -175,7 +176,9 @@ impl Simulation {
         let mut delay_ms = self.sample_disk_delay_ms(node);
         match &restoration {
             Restoration::Blocks(blocks) => {
-                for link in blocks.iter().map(|finalized| finalized.link) {
+                for finalized in blocks {
+                    self.check_stored_certificate(node, &finalized.certificate)?;
+                    let link = finalized.link;
                     require!(
                         link == self.chain.get_link(link.slot),
                         Agreement,

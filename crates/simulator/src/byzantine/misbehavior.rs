@@ -118,9 +118,26 @@ pub enum Misbehavior {
     FeignedCrash,
     /// Leaves the batches of the first honest origin out of its blocks.
     Censor,
+    /// Serves false configuration proofs, and pads the true ones.
+    ProofForger,
+    /// Withholds its proofs, and cuts the certificates that it serves to a quorum of the genesis.
+    CertificateTruncator,
+    /// Serves a snapshot with a false amendment for each slot of the window.
+    StateInflater,
+    /// Asks one validator to relay undecodable records, again and again.
+    RelayFlooder,
 }
 
 impl Misbehavior {
+    /// The attacks on what a validator decodes, stores or queues before it is verified. The seed selects
+    /// them, so they draw no random number from the other properties.
+    pub(crate) const RESOURCE_ATTACKS: [Self; 4] = [
+        Self::ProofForger,
+        Self::CertificateTruncator,
+        Self::StateInflater,
+        Self::RelayFlooder,
+    ];
+
     pub(crate) fn sample_variant(random: &mut impl Rng) -> Self {
         // These four need particular scenarios, which add them.
         let mut variants = Self::VARIANTS.to_vec();
@@ -128,7 +145,7 @@ impl Misbehavior {
             !matches!(
                 variant,
                 Self::WindowReplayer | Self::SampleAttacker | Self::OfferReplayer | Self::Censor
-            )
+            ) && !Self::RESOURCE_ATTACKS.contains(variant)
         });
         sample_choice(random, &variants)
     }

@@ -14,6 +14,7 @@ mod reconfiguration;
 mod refusals;
 mod regressions;
 mod relays;
+mod resource_attacks;
 mod sampled_view_faults;
 mod sampled_views;
 mod seeds;

@@ -10,7 +10,13 @@ use strum::{IntoEnumIterator, VariantArray};
 
 #[test]
 fn random_seeds_hold_every_invariant_and_reach_every_branch() {
-    let summary = run_campaign(0..400, 2, SeedOptions::default());
+    let mut summary = run_campaign(0..400, 2, SeedOptions::default());
+    let first_seed = Scenario::FIRST_RESOURCE_ATTACK_SEED;
+    summary.merge(run_campaign(
+        first_seed..first_seed + 40,
+        2,
+        SeedOptions::default(),
+    ));
     assert_eq!(summary.failures, []);
     // A reply budget holds 1 MiB, more than these small blocks can use up.
     // L5 needs a rare network, which `regressions.rs` replays.
