@@ -283,6 +283,7 @@ impl Governance {
                 ..*link
             },
             block,
+            crate::SwitchRules::Scheduled,
         );
         self.set_evidence(
             link.slot,
