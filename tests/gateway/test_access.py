@@ -1,14 +1,17 @@
 """Who may use a gateway."""
 
 import http.client
+import signal
+import socket
 import ssl
+import struct
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from iso_messages import Payment, build_pacs008
-from network import BINARY, Network, send_request
+from network import BINARY, WAIT_TIMEOUT_S, Network, send_request, wait_until
 
 
 def create_certificate(directory: Path, name: str, issuer: str | None = None) -> None:
@@ -38,6 +41,71 @@ def test_tls_requires_a_certificate_of_the_authority(shared_network: Network) ->
         with pytest.raises(OSError):
             pay_as(client_name)
     assert len(shared_network.read_statement(0)) == 1
+
+
+def test_a_revoked_certificate_loses_its_connection_and_gets_no_other(shared_network: Network) -> None:
+    directory = shared_network.directory / "gateway-1"
+    for name, issuer in [("ca", None), ("server", "ca"), ("hub", "ca"), ("stolen", "ca")]:
+        create_certificate(directory, name, issuer)
+    settings = "default_ca=ca certificate=ca.pem private_key=ca.key database=index crlnumber=number default_md=default"
+    (directory / "ca.conf").write_text("\n".join(["[ca]", *settings.split(), "default_crl_days=1"]))
+    (directory / "index").touch()
+    (directory / "number").write_text("01\n")
+
+    def run_authority(arguments: str) -> None:
+        subprocess.run(f"openssl ca -config ca.conf {arguments}".split(), cwd=directory, check=True)
+
+    run_authority("-gencrl -out crl.pem")
+    files = '{ ca_file = "ca.pem", crl_file = "crl.pem", certificate_file = "server.pem", key_file = "server.key" }'
+    address = shared_network.add_gateway(1, tls=files).url.removeprefix("https://")
+
+    def connect_as(name: str) -> http.client.HTTPSConnection:
+        context = ssl.create_default_context(cafile=directory / "ca.pem")
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        context.load_cert_chain(directory / f"{name}.pem", directory / f"{name}.key")
+        return http.client.HTTPSConnection(address, timeout=WAIT_TIMEOUT_S, context=context)
+
+    def is_served(connection: http.client.HTTPSConnection) -> bool:
+        try:
+            connection.request("GET", "/")
+            return bool(connection.getresponse().read())
+        except OSError:
+            return False
+
+    hub, stolen = connect_as("hub"), connect_as("stolen")
+    assert is_served(hub) and is_served(stolen)
+    run_authority("-revoke stolen.pem")
+    run_authority("-gencrl -out crl.pem")
+    wait_until(lambda: not is_served(stolen), "the open connection is closed")
+    assert not is_served(connect_as("stolen"))
+    assert is_served(hub) and is_served(connect_as("hub"))
+
+
+def build_frame(kind: int, flags: int, stream_id: int, payload: bytes = b"") -> bytes:
+    return len(payload).to_bytes(3) + struct.pack(">BBI", kind, flags, stream_id) + payload
+
+
+def test_cancelled_requests_leave_an_http2_connection_open(shared_network: Network) -> None:
+    data_kind, headers_kind, reset_kind, settings_kind, goaway_kind = 0, 1, 3, 4, 7
+    # GET, http and / from HPACK's static table, then the authority.
+    request = b"\x82\x86\x84\x01\x09localhost"
+    frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", build_frame(settings_kind, 0, 0)]
+    for stream_id in range(1, 201, 2):
+        frames += [
+            build_frame(headers_kind, 5, stream_id, request),
+            build_frame(reset_kind, 0, stream_id, b"\0\0\0\x08"),
+        ]
+    gateway = shared_network.add_gateway(2)
+    with socket.create_connection(("127.0.0.1", int(gateway.url.rpartition(":")[2])), WAIT_TIMEOUT_S) as connection:
+        gateway.send_signal(signal.SIGSTOP)
+        connection.sendall(b"".join([*frames, build_frame(headers_kind, 5, 201, request)]))
+        gateway.send_signal(signal.SIGCONT)
+        reader, kind, stream_id = connection.makefile("rb"), -1, 0
+        while (kind, stream_id) != (data_kind, 201):
+            length = int.from_bytes(reader.read(3))
+            kind, _, stream_id = struct.unpack(">BBI", reader.read(6))
+            payload = reader.read(length)
+            assert kind != goaway_kind, payload
 
 
 def test_another_address_than_loopback_needs_tls(tmp_path: Path) -> None:

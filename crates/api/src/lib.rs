@@ -38,4 +38,5 @@ pub use config::{BindError, Config, TlsConfig};
 pub use handle::Api;
 pub use limits::Limits;
 pub use listener::server::Server;
+pub use tls::acceptor::{Acceptor, ClientChain};
 pub use transfers::skipped_repeats::SKIPPED_REPEAT_BYTES;

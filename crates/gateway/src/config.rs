@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::TlsConfig;
 use delmora_types::directory::EncryptionKey;
 use jiff::civil::Date;
 use serde::Deserialize;
@@ -32,7 +31,21 @@ pub struct GatewayConfig {
     #[serde(default, deserialize_with = "deserialize_date")]
     pub dated_ids_from: Option<Date>,
     /// The server's certificate, and in `ca_file` the authorities of the clients that may pay.
-    pub tls: Option<TlsConfig>,
+    pub tls: Option<TlsFiles>,
+}
+
+/// The PEM files of the listener. A running gateway applies changes to their content.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The authorities of the clients that may pay.
+    pub ca_file: PathBuf,
+    /// Their revocation lists.
+    pub crl_file: Option<PathBuf>,
+    /// The server's certificate chain, leaf first.
+    pub certificate_file: PathBuf,
+    /// The server's private key.
+    pub key_file: PathBuf,
 }
 
 fn get_default_payment_timeout_ms() -> u64 {
@@ -65,6 +78,8 @@ impl GatewayConfig {
                 &mut tls.certificate_file,
                 &mut tls.key_file,
             ]
+            .into_iter()
+            .chain(&mut tls.crl_file)
         });
         for file in (tls_files.chain(&mut config.decryption_key_files))
             .chain([&mut config.client_config_file])

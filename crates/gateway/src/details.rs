@@ -181,14 +181,14 @@ impl KeyRing {
         Ok(cipher)
     }
 
-    /// Returns the `remittance` of `body` for the valid `document`. Its creation time selects the keys, so a
-    /// later key changes no earlier message's body. A lost key of the debtor is replaced by its latest.
+    /// Returns the `remittance` of `body` for the valid `document`. It takes the keys that are in force at
+    /// `key_time_ms`. A lost key of the debtor is replaced by its latest.
     pub fn encrypt_details(
         &self,
         directory: &Directory,
         body: &TransferBody,
         document: &Document,
-        creation_time_ms: u64,
+        key_time_ms: u64,
     ) -> Result<String, DetailsError> {
         let select_index = |member, time_ms| {
             let entry = directory
@@ -197,8 +197,8 @@ impl KeyRing {
             Ok(entry.select_key_index(time_ms) as u8)
         };
         let mut key_indexes = [
-            select_index(body.debtor_member, creation_time_ms)?,
-            select_index(body.creditor_member, creation_time_ms)?,
+            select_index(body.debtor_member, key_time_ms)?,
+            select_index(body.creditor_member, key_time_ms)?,
         ];
         let cipher = match self.derive_cipher(directory, body, key_indexes) {
             Err(DetailsError::LostKey(_)) => {

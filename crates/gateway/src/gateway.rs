@@ -18,16 +18,15 @@ use crate::config::GatewayConfig;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
 use crate::id_kinds::IdKinds;
+use crate::open_bytes::MAX_OPEN_BYTES;
 use crate::statement_reader::StatementReader;
 use crate::work::map_items;
 
 /// The longest time between two proofs of the directory, and between two tests of the signing key.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
-/// The bodies of the requests that are being read or whose payments are open.
-const MAX_OPEN_BYTES: usize = 256_000_000;
-/// Each holds a stream of a validator, and up to 10,000 entries.
-const MAX_READER_COUNT: usize = 64;
+/// Each holds up to 3 MB.
+pub(crate) const MAX_READER_COUNT: usize = 64;
 
 /// The start and the result of the last run of a request that concurrent callers share.
 #[derive(Default)]

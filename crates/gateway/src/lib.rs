@@ -13,6 +13,7 @@ mod http_error;
 mod id_kinds;
 mod instruction;
 mod json;
+mod open_bytes;
 mod payments;
 mod reports;
 mod routes;
@@ -25,7 +26,7 @@ mod statuses;
 mod work;
 
 pub use check::check_message;
-pub use config::GatewayConfig;
+pub use config::{GatewayConfig, TlsFiles};
 pub use directory::Directory;
 pub use gateway::Gateway;
 pub use server::Server;

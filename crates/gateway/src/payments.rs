@@ -86,7 +86,11 @@ impl OpenMessage {
         if uses.is_empty() {
             return;
         }
-        let message = self.source.parse_message().expect("it was parsed before");
+        let message = self
+            .source
+            .parse_message()
+            .await
+            .expect("it was parsed before");
         let bodies = Vec::from_iter(
             uses.iter()
                 .map(|(_, transfer, _)| transfer.as_ref().to_body()),

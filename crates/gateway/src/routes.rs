@@ -15,23 +15,25 @@ use futures_util::StreamExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, MAX_READER_COUNT};
 use crate::http_error::HttpError;
 use crate::id_kinds::get_today;
 use crate::json::StatusJson;
+use crate::open_bytes::{OpenBytes, build_reserved_body};
 use crate::payments::Operation;
-use crate::source::MessageSource;
+use crate::source::{MAX_BODY_BYTES, MessageSource};
 use crate::statement_reader::{Page, PageRequest};
 use crate::work::run_work;
 
-const MAX_BODY_BYTES: usize = 32_000_000;
-/// What a request costs beyond its body, against the limit on open bytes.
-const REQUEST_OVERHEAD_BYTES: u32 = 1_000;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// By default, a response waits this long after the payment timeout for the cancellation.
 const CANCELLATION_WAIT: Duration = Duration::from_secs(5);
+/// A message waits at least this long for the memory to parse it, whatever its `timeout_ms`.
+const MIN_PARSING_WAIT: Duration = Duration::from_secs(2);
+/// A camt.053 holds the memory of this many pages.
+const STATEMENT_READER_COUNT: u32 = 4;
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
 const DEFAULT_POLL_TIMEOUT_MS: u64 = 20_000;
 const DEFAULT_PAGE_LIMIT: usize = 1_000;
@@ -83,15 +85,7 @@ fn compute_deadline(timeout_ms: u64) -> Result<Instant, HttpError> {
 }
 
 /// Returns the body, with its share of the limit on open bytes.
-async fn read_body(
-    gateway: &Gateway,
-    body: Body,
-) -> Result<(Vec<u8>, OwnedSemaphorePermit), HttpError> {
-    let acquire_bytes = |count| {
-        (gateway.open_bytes.clone().try_acquire_many_owned(count)).map_err(|_| {
-            HttpError::defer_request("too many payments are open; this request was not processed")
-        })
-    };
+async fn read_body(gateway: &Gateway, body: Body) -> Result<(Vec<u8>, Arc<OpenBytes>), HttpError> {
     let check_size = |byte_size: usize| match byte_size {
         ..=MAX_BODY_BYTES => Ok(()),
         _ => Err(HttpError::new(
@@ -100,15 +94,17 @@ async fn read_body(
         )),
     };
     check_size(body.size_hint().lower() as usize)?;
-    let (mut bytes, mut permit) = (Vec::new(), acquire_bytes(REQUEST_OVERHEAD_BYTES)?);
+    let open_bytes = OpenBytes::reserve_request(&gateway.open_bytes)?;
+    let mut bytes = Vec::new();
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(HttpError::reject_request)?;
         check_size(bytes.len() + chunk.len())?;
-        permit.merge(acquire_bytes(chunk.len() as u32)?);
+        open_bytes.add_bytes(chunk.len())?;
         bytes.extend_from_slice(&chunk);
     }
-    Ok((bytes, permit))
+    bytes.shrink_to_fit();
+    Ok((bytes, open_bytes))
 }
 
 #[derive(Deserialize)]
@@ -144,9 +140,17 @@ async fn handle_message(
     let source = MessageSource {
         bytes,
         json_debtor: is_json.then_some(gateway.member),
-        _permit: open_bytes,
+        open_bytes,
     };
-    let (message, is_large) = (source.parse_message()?, source.is_large());
+    let parsing = timeout_at(
+        deadline.max(Instant::now() + MIN_PARSING_WAIT),
+        source.parse_message(),
+    );
+    let message = parsing.await.map_err(|_| {
+        HttpError::defer_request("other messages took all memory for parsing until timeout_ms; this request was not processed")
+    })??;
+    let (open_bytes, is_large) = (source.open_bytes.clone(), source.is_large());
+    run_work(is_large, || open_bytes.add_transactions(&message))?;
     let report = (!is_json).then(|| run_work(is_large, || StatusReport::new(&message)));
     let mut json_id = None;
     let mut statuses = match (message.get_kind(), operation, &message.rejection) {
@@ -171,11 +175,10 @@ async fn handle_message(
         }
     };
     Ok(match report {
-        Some(report) => (
-            XML_TYPE,
-            run_work(is_large, move || report.write_xml(&statuses)),
-        )
-            .into_response(),
+        Some(report) => {
+            let xml = run_work(is_large, move || report.write_xml(&statuses));
+            (XML_TYPE, build_reserved_body(xml, open_bytes)).into_response()
+        }
         None => Json(StatusJson::new(json_id, statuses.remove(0))).into_response(),
     })
 }
@@ -188,9 +191,12 @@ struct PageQuery {
     timeout_ms: Option<u64>,
 }
 
-fn acquire_reader(gateway: &Gateway) -> Result<OwnedSemaphorePermit, HttpError> {
-    (gateway.readers.clone().try_acquire_owned())
-        .map_err(|_| HttpError::defer_request("too many reads of the statement are open"))
+fn acquire_readers(gateway: &Gateway, count: u32) -> Result<OwnedSemaphorePermit, HttpError> {
+    (gateway.readers.clone().try_acquire_many_owned(count)).map_err(|_| {
+        HttpError::defer_request(format!(
+            "too many reads of the statement are open: the limit is {MAX_READER_COUNT}, and a camt.053 counts as {STATEMENT_READER_COUNT}"
+        ))
+    })
 }
 
 async fn read_page(
@@ -220,19 +226,24 @@ async fn read_page(
 }
 
 async fn get_incoming(State(gateway): GatewayState, uri: Uri) -> Result<Response, HttpError> {
-    let _reader = acquire_reader(&gateway)?;
+    let reader = acquire_readers(&gateway, 1)?;
     let page = read_page(&gateway, &uri, |body| {
         body.creditor_member == gateway.member
     })
     .await?;
     let json = gateway.write_incoming_page(page).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
+    Ok((
+        [(header::CONTENT_TYPE, "application/json")],
+        build_reserved_body(json, reader),
+    )
+        .into_response())
 }
 
 async fn get_notifications(State(gateway): GatewayState, uri: Uri) -> Result<Response, HttpError> {
-    let _reader = acquire_reader(&gateway)?;
+    let reader = acquire_readers(&gateway, 1)?;
     let page = read_page(&gateway, &uri, |_| true).await?;
-    Ok((XML_TYPE, gateway.write_notification(page).await?).into_response())
+    let xml = gateway.write_notification(page).await?;
+    Ok((XML_TYPE, build_reserved_body(xml, reader)).into_response())
 }
 
 async fn get_statement(
@@ -242,18 +253,22 @@ async fn get_statement(
     let cycle = (cycle.parse()).map_err(|_| {
         HttpError::reject_request(format!("the cycle is {cycle:.40?}, expected a number"))
     })?;
-    let reader = acquire_reader(&gateway)?;
+    let reader = Arc::new(acquire_readers(&gateway, STATEMENT_READER_COUNT)?);
+    let task_reader = reader.clone();
     let summary = gateway.summarize_cycle(cycle).await?;
     let (sender, mut receiver) = mpsc::channel(2);
     tokio::spawn(async move {
         let result = gateway.send_statement(summary, &sender).await;
-        drop(reader);
+        drop(task_reader);
         if let Err(HttpError { detail, .. }) = result {
             tracing::warn!("the camt.053 of cycle {cycle} is aborted: {detail}");
             _ = sender.send(Err(detail)).await;
         }
     });
-    let parts = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
+    let parts = futures_util::stream::poll_fn(move |context| {
+        let _reader = &reader;
+        receiver.poll_recv(context)
+    });
     Ok((XML_TYPE, Body::from_stream(parts)).into_response())
 }
 

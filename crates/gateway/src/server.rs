@@ -1,31 +1,26 @@
 //! The listener, and who may use it: a client with a certificate, or else a program on this machine.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use axum::Router;
 use axum::http::uri::Authority;
 use axum::http::{Request, StatusCode, header};
 use axum::response::IntoResponse;
-use delmora_client::TlsConfig;
+use delmora_api::{Acceptor, BindError, TlsConfig};
 use delmora_types::file::check_secret_mode;
-use delmora_types::pem::separate_sections;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
+use crate::config::TlsFiles;
 use crate::gateway::Gateway;
 use crate::http_error::HttpError;
 use crate::routes::build_router;
@@ -39,36 +34,66 @@ const MAX_OPEN_FILE_COUNT: u64 = 65_536;
 const RESERVED_FILE_COUNT: u64 = 256;
 const MAX_STREAM_COUNT: u32 = 65_536;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// It also limits a request's head.
+const HTTP_BUFFER_BYTES: usize = 64 << 10;
+/// A peer that takes no byte of a response for this long loses its connection, and with it its reservations.
+const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
-fn load_sections<T: PemObject>(path: &Path) -> Result<Vec<T>> {
-    let parse_file = || {
-        let content = separate_sections(&std::fs::read(path)?);
-        let sections = T::pem_slice_iter(&content).collect::<Result<Vec<_>, _>>()?;
-        ensure!(
-            !sections.is_empty(),
-            "the file has no PEM section of the expected type"
-        );
-        Ok(sections)
-    };
-    parse_file().with_context(|| path.display().to_string())
+/// Names the file by the gateway's setting.
+fn describe_tls_error(error: &BindError) -> String {
+    match error {
+        BindError::TlsFile {
+            setting,
+            path,
+            cause,
+        } => {
+            format!(
+                "{} = {path:?}: {cause}",
+                setting.trim_start_matches("client_")
+            )
+        }
+        error => error.to_string(),
+    }
 }
 
-fn build_acceptor(files: &TlsConfig) -> Result<TlsAcceptor> {
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut roots = rustls::RootCertStore::empty();
-    for certificate in load_sections::<CertificateDer>(&files.ca_file)? {
-        roots.add(certificate).context("ca_file")?;
-    }
-    let key = load_sections::<PrivateKeyDer>(&files.key_file)?.remove(0);
+fn build_acceptor(files: &TlsFiles) -> Result<Acceptor> {
+    let acceptor = Acceptor::load(&TlsConfig {
+        certificate_file: files.certificate_file.clone(),
+        key_file: files.key_file.clone(),
+        client_ca_file: files.ca_file.clone(),
+        client_crl_file: files.crl_file.clone(),
+    });
+    let acceptor = acceptor.map_err(|error| anyhow!(describe_tls_error(&error)))?;
     check_secret_mode(&files.key_file)?;
-    let mut config = rustls::ServerConfig::builder_with_provider(provider.clone())
-        .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(
-            WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?,
-        )
-        .with_single_cert(load_sections(&files.certificate_file)?, key)?;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(acceptor)
+}
+
+/// Applies changed files, and logs each new error.
+async fn reload_tls_files(acceptor: Option<Acceptor>) -> ! {
+    let Some(acceptor) = acceptor else {
+        loop {
+            std::future::pending::<()>().await;
+        }
+    };
+    let mut last_errors = Vec::new();
+    loop {
+        sleep(RELOAD_INTERVAL).await;
+        let acceptor = acceptor.clone();
+        let errors = tokio::task::spawn_blocking(move || acceptor.reload_files()).await;
+        let errors = Vec::from_iter(
+            errors
+                .iter()
+                .flatten()
+                .map(|error| describe_tls_error(error)),
+        );
+        for error in errors.iter().filter(|error| !last_errors.contains(*error)) {
+            tracing::warn!(
+                "tls.{error}; the previous content stays in force, with any further revocations that are readable"
+            );
+        }
+        last_errors = errors;
+    }
 }
 
 fn has_loopback_host(request: &Request<Incoming>) -> bool {
@@ -112,8 +137,11 @@ async fn serve_connection(
     builder
         .http1()
         .timer(TokioTimer::new())
+        .max_buf_size(HTTP_BUFFER_BYTES)
         .header_read_timeout(IDLE_TIMEOUT);
     (builder.http2().max_concurrent_streams(MAX_STREAM_COUNT))
+        // A hub may cancel all its open requests at once.
+        .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     if let Err(error) = builder
         .serve_connection(TokioIo::new(stream), service)
@@ -123,11 +151,32 @@ async fn serve_connection(
     }
 }
 
+/// Serves a client for as long as its certificate is valid.
+async fn serve_tls_connection(
+    acceptor: Acceptor,
+    stream: TcpStream,
+    peer: SocketAddr,
+    router: Router,
+) {
+    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept_stream(stream)).await {
+        Ok(Ok((stream, Some(chain)))) => tokio::select! {
+            biased;
+            error = chain.wait_until_invalid() => tracing::info!("the connection of {peer} is closed: {error}"),
+            () = serve_connection(stream, router, true) => {}
+        },
+        Ok(Ok((_, None))) => {
+            tracing::info!("the TLS handshake with {peer} failed: it sent no certificate")
+        }
+        Ok(Err(error)) => tracing::info!("the TLS handshake with {peer} failed: {error}"),
+        Err(_) => {}
+    }
+}
+
 /// A gateway that listens.
 pub struct Server {
     gateway: Arc<Gateway>,
     listener: TcpListener,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<Acceptor>,
 }
 
 impl Server {
@@ -183,15 +232,12 @@ impl Server {
             tokio::spawn(async move {
                 let _permit = permit;
                 _ = stream.set_nodelay(true);
-                let Some(acceptor) = acceptor else {
-                    return serve_connection(stream, router, false).await;
-                };
-                match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-                    Ok(Ok(stream)) => serve_connection(stream, router, true).await,
-                    Ok(Err(error)) => {
-                        tracing::info!("the TLS handshake with {peer} failed: {error}")
+                _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT));
+                match acceptor {
+                    Some(acceptor) => {
+                        Box::pin(serve_tls_connection(acceptor, stream, peer, router)).await
                     }
-                    Err(_) => {}
+                    None => serve_connection(stream, router, false).await,
                 }
             });
         }
@@ -201,6 +247,7 @@ impl Server {
     pub async fn serve_requests(self) -> ! {
         tokio::select! {
             never = self.accept_connections() => never,
+            never = reload_tls_files(self.acceptor.clone()) => never,
             never = self.gateway.follow_directory() => never,
         }
     }

@@ -110,7 +110,7 @@ impl Handshaker {
                 let (state, client) = (serving_pool.state.clone(), connection.client.clone());
                 tokio::select! {
                     biased;
-                    error = session.wait_until_invalid() => {
+                    error = session.chain.wait_until_invalid() => {
                         state.metrics.report_closure(get_failure_reason(&error), &client.id, error);
                     }
                     () = serve_http(serving_pool, router, connection, stream) => {}

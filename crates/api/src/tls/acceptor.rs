@@ -9,11 +9,12 @@ use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::SingleCertAndKey;
 use rustls::{CertificateError, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::certificate::{PROVIDER, read_identity};
+use super::certificate::{PROVIDER, ValidityPeriod, read_identity};
 use super::files::{ClientTrust, ServerKey};
 use crate::access::Identity;
 use crate::config::{BindError, TlsConfig};
@@ -24,15 +25,16 @@ const SEND_BUFFER_BYTES: usize = 32 << 10;
 /// Bounds the delay with which a step of the clock past a certificate's expiry is noticed.
 const CLOCK_CHECK_INTERVAL_SECONDS: i64 = 60;
 
-/// The current content of the files of `[api.tls]`.
+/// The current content of the files of a TLS listener. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Acceptor {
+pub struct Acceptor {
     config: Arc<TlsConfig>,
     server_key: watch::Sender<Arc<ServerKey>>,
     trust: watch::Sender<Arc<ClientTrust>>,
 }
 
 impl Acceptor {
+    /// Fails unless all files are valid.
     pub fn load(config: &TlsConfig) -> Result<Self, BindError> {
         Ok(Self {
             config: Arc::new(config.clone()),
@@ -43,7 +45,7 @@ impl Acceptor {
 
     /// Applies changed files, and returns the errors of invalid ones. The server's key and the
     /// clients' verifier are independent, so a failed renewal delays no revocation.
-    pub(super) fn reload_files(&self) -> Vec<Arc<BindError>> {
+    pub fn reload_files(&self) -> Vec<Arc<BindError>> {
         let (server_key, trust) = (
             self.server_key.borrow().clone(),
             self.trust.borrow().clone(),
@@ -75,12 +77,25 @@ impl Acceptor {
         ]
     }
 
-    /// Performs the handshake. A TLS failure is an error that contains a [`rustls::Error`].
-    /// A client without a certificate has no session.
-    pub async fn accept_client(
+    /// Like [`Self::accept_stream`], with the roles of the client's certificate.
+    pub(crate) async fn accept_client(
         self,
         socket: Socket,
     ) -> io::Result<(Box<TlsStream<Socket>>, Option<Session>)> {
+        let (stream, chain) = self.accept_stream(socket).await?;
+        let build_session = |chain: ClientChain| {
+            let identity = read_identity(&chain.certificates).map_err(build_general_error)?;
+            io::Result::Ok(Session { identity, chain })
+        };
+        Ok((stream, chain.map(build_session).transpose()?))
+    }
+
+    /// Performs the handshake. A TLS failure is an error that contains a [`rustls::Error`].
+    /// A client without a certificate has no chain, and is **not authenticated**.
+    pub async fn accept_stream<S: AsyncRead + AsyncWrite + Unpin>(
+        self,
+        socket: S,
+    ) -> io::Result<(Box<TlsStream<S>>, Option<ClientChain>)> {
         let verified_at_seconds = UnixTime::now().as_secs() as i64;
         let mut trust = self.trust.subscribe();
         let server_key = SingleCertAndKey::from(self.server_key.borrow().key.clone());
@@ -100,34 +115,43 @@ impl Acceptor {
         let Some(chain) = connection.peer_certificates().map(<[_]>::to_vec) else {
             return Ok((Box::new(stream), None));
         };
-        let identity = read_identity(&chain)
-            .map_err(|cause| io::Error::other(rustls::Error::General(cause.to_string())))?;
-        let session = Session {
-            identity,
-            chain,
+        let validity = ValidityPeriod::from_chain(&chain).map_err(build_general_error)?;
+        let chain = ClientChain {
+            certificates: chain,
+            expires_at_seconds: validity.not_after_seconds,
             trust,
             verified_at_seconds,
         };
-        Ok((Box::new(stream), Some(session)))
+        Ok((Box::new(stream), Some(chain)))
     }
+}
+
+fn build_general_error(cause: impl std::fmt::Display) -> io::Error {
+    io::Error::other(rustls::Error::General(cause.to_string()))
 }
 
 fn replace_value<T>(name: &str, current: &watch::Sender<Arc<T>>, loaded: Arc<T>) {
     if !Arc::ptr_eq(&loaded, &current.borrow()) {
         current.send_replace(loaded);
-        tracing::info!("reloaded {name} of the API");
+        tracing::info!("reloaded {name} of the TLS listener");
     }
 }
 
-/// The certificate chain of one connection.
+/// An authenticated client of the API.
 pub(crate) struct Session {
     pub identity: Identity,
-    chain: Vec<CertificateDer<'static>>,
+    pub chain: ClientChain,
+}
+
+/// The verified certificate chain of one connection.
+pub struct ClientChain {
+    certificates: Vec<CertificateDer<'static>>,
+    expires_at_seconds: i64,
     trust: watch::Receiver<Arc<ClientTrust>>,
     verified_at_seconds: i64,
 }
 
-impl Session {
+impl ClientChain {
     /// Completes when the chain has expired, is revoked or has lost its authority.
     pub async fn wait_until_invalid(mut self) -> rustls::Error {
         loop {
@@ -143,7 +167,11 @@ impl Session {
                 }
             }
             let verifier = self.trust.borrow_and_update().verifier.clone();
-            let (leaf, intermediates, now) = (&self.chain[0], &self.chain[1..], UnixTime::now());
+            let (leaf, intermediates, now) = (
+                &self.certificates[0],
+                &self.certificates[1..],
+                UnixTime::now(),
+            );
             if let Err(error) = verifier.verify_client_cert(leaf, intermediates, now) {
                 return error;
             }
@@ -156,10 +184,7 @@ impl Session {
         let trust = self.trust.borrow();
         (trust.verifier.authorities.iter_expiries())
             .filter(|seconds| *seconds >= self.verified_at_seconds)
-            .fold(
-                self.identity.expires_at_seconds.unwrap_or(i64::MAX),
-                i64::min,
-            )
+            .fold(self.expires_at_seconds, i64::min)
     }
 }
 
