@@ -14,3 +14,14 @@
 History that a release before 0.4.0 adopted has the same bytes in the manifest as history that 0.4.0 adopted after its check: an item with another hash key. Its entries name slots but no chain hash, so only all blocks of its time can tell.
 Rebuilding every adopted history would make each validator that ever replaced a disk read its whole chain, and answer `indeterminate` meanwhile, for a fault that needs an override, then a state sync, both under an old release.
 The operator knows whether that happened, and then deletes `index/` and the summary. Execution never reads history, so no outcome depends on it, and an absence needs a quorum.
+
+## After release 0.5.0
+
+The argument above overlooked that one wrong entry proves the whole history foreign. Every 10 s the index now selects a random page of its history. If that is adopted, it compares the page's newest entry with the block of its slot.
+A mismatch discards all history, which is then restored from the blocks. So the fork's history is served until a sample meets it, and no longer for ever.
+
+Answering `indeterminate` until every adopted entry is compared was rejected: each validator that ever replaced a disk would read its whole chain first, 1.5 hours for each day at 100 MB/s.
+
+- **Tests.** `the_scrub_replaces_adopted_history_of_a_fork`, and `the_scrub_keeps_adopted_history_of_its_own_chain` with 2,000 samples. `adopted_history_of_a_fork_gives_no_wrong_answer_before_the_scrub` is expected to fail.
+- **Cost.** Up to one block read every 10 s on a validator with adopted history.
+- **What remains.** The expected time to the discovery is 10 s divided by the fork's share of the history's pages. A fork without transfers of its own has no entry to find.

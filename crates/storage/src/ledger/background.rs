@@ -142,7 +142,10 @@ impl Shared {
                     .statements
                     .repair_period(&self.genesis, self.get_durable_slot());
             }
-            BackgroundTask::IndexHistory => self.index.run_history_step(self)?,
+            BackgroundTask::IndexHistory => {
+                self.index.run_history_step(self)?;
+                self.index.check_adopted_history(self)?;
+            }
         }
         Ok(false)
     }

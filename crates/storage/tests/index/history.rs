@@ -107,6 +107,67 @@ fn empty_disk_adopts_the_history_in_its_cold_store() {
     chain.wait_until_complete(&disks.open_index());
 }
 
+/// Returns a chain, and its index with the history of a fork that left it after slot 100. All chains of
+/// the model have the same links, so the adoption is unchecked, as in a release before 0.4.0.
+fn adopt_history_of_a_fork() -> (Chain, DiskIndex) {
+    let mut disks = Disks::new(1, true);
+    drop(disks.build_index(400));
+    let mut chain = Chain {
+        last_permanent_slot: 10,
+        ..Chain::default()
+    };
+    chain.push_mixed_slots(100);
+    for slot in 100..430 {
+        chain.push_slot((0..5).map(|number| build_key(1, (1 << 32) + slot * 5 + number, None)));
+    }
+    disks.local = MemoryFileSystem::new(2);
+    let index = disks.open_index();
+    index.skip_to(build_tip(chain.get_last_slot()));
+    index.run_history_step(&chain).unwrap();
+    while load_missing_slots(&chain, &index, 50) {}
+    (chain, index)
+}
+
+/// KB116.
+#[test]
+fn the_scrub_replaces_adopted_history_of_a_fork() {
+    let (chain, index) = adopt_history_of_a_fork();
+    (0..10).for_each(|_| index.check_adopted_history(&chain).unwrap());
+    chain.wait_until_complete(&index);
+}
+
+#[test]
+fn the_scrub_keeps_adopted_history_of_its_own_chain() {
+    let mut disks = Disks::new(1, true);
+    let (chain, _) = disks.build_index(400);
+    disks.local = MemoryFileSystem::new(2);
+    let index = disks.open_index();
+    index.skip_to(build_tip(chain.get_last_slot()));
+    while load_missing_slots(&chain, &index, 50) {}
+    chain.wait_until_complete(&index);
+    chain.read_slots.lock().clear();
+    (0..2000).for_each(|_| index.check_adopted_history(&chain).unwrap());
+    assert!(chain.read_slots.lock().len() > 1000);
+    chain.check_complete(&index);
+}
+
+/// KB116: `journal/bugs/kb116-history-of-another-chain.md`.
+#[test]
+#[should_panic = "a paid id is absent"]
+fn adopted_history_of_a_fork_gives_no_wrong_answer_before_the_scrub() {
+    let (chain, index) = adopt_history_of_a_fork();
+    let query = HistoryQuery {
+        key: chain.key_lists[150][0].key,
+        deadline_ms: Some(get_time_ms(151)),
+    };
+    let answers = index.look_up_history(&[query], index.get_tip().link.slot);
+    assert_ne!(
+        answers.unwrap(),
+        [HistoryAnswer::Absent],
+        "a paid id is absent"
+    );
+}
+
 /// Returns an index whose history has most of 60,000 ids, from slots 1 to 200.
 fn build_large_history(disks: &mut Disks, table_entry_count: u64) -> (Chain, DiskIndex) {
     disks.options = IndexOptions {

@@ -1,7 +1,7 @@
 //! Moves history to the cold store, verifies it there, and adopts it after the loss of a disk.
 
 use super::summary::Summary;
-use super::{History, read_catalogs};
+use super::{History, HistoryItem, read_catalogs};
 use crate::checksum::encode_checked;
 use crate::file_system::OpenMode;
 use crate::index::gap::Gap;
@@ -153,6 +153,15 @@ impl DiskIndex {
 
     /// Verifies a random stripe of a table, and the catalogs above it.
     fn scrub_history(&self) -> Result<()> {
+        let Some((item, page_number)) = self.select_random_table_page()? else {
+            return Ok(());
+        };
+        (self.read_history_items(&[&item], |tables| tables[0].file.scrub_stripe(page_number)))
+            .map(drop)
+    }
+
+    /// Descends through the catalogs to a table, and selects one of its pages.
+    pub(super) fn select_random_table_page(&self) -> Result<Option<(HistoryItem, u64)>> {
         let History {
             mut items,
             lost_ids,
@@ -162,16 +171,12 @@ impl DiskIndex {
                 .iter()
                 .filter(|item| !lost_ids.contains(&item.descriptor.layout.id));
             let Some((item, page_number)) = select_random_page(&self.context, intact_items) else {
-                return Ok(());
+                return Ok(None);
             };
-            let listed_items = self.read_history_items(&[item], |tables| match item.level {
-                0 => tables[0]
-                    .file
-                    .scrub_stripe(page_number)
-                    .map(|()| Vec::new()),
-                _ => read_catalogs(tables),
-            })?;
-            items = listed_items.unwrap_or_default();
+            if item.level == 0 {
+                return Ok(Some((item.clone(), page_number)));
+            }
+            items = (self.read_history_items(&[item], read_catalogs)?).unwrap_or_default();
         }
     }
 }

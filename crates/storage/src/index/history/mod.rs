@@ -3,6 +3,7 @@
 //! The manifest lists the newest tables. Older ones are listed by catalogs, which are files like the
 //! tables and are in turn listed by catalogs, so the manifest does not grow with the chain's age.
 
+mod adoption_check;
 mod cold;
 mod filter_cache;
 mod filter_pages;
