@@ -8,7 +8,7 @@
 - **Rejected, by reasoning.** Making the segment a gap: its repair would replace a file because a read failed.
 - **Test.** `segment_with_a_persistent_error_is_reported_until_it_is_readable_or_moved_away` fails without the fix.
 - **Cost.** One failing read in each scrub step while a segment is unreadable.
-- **Limit.** A segment counts as stored until a read or the scrub meets it, and after a start until the first scrub step.
+- **Limit.** A segment counts as stored until a read or the scrub meets it. [KB288](kb288-unreadable-object-counts-as-stored.md#after-release-050) has the later changes.
 
 ## A related lead: `EIO` of the catalog at a start
 

@@ -106,6 +106,7 @@ impl History for LedgerHistory<'_> {
 pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
     let (last_slot, status) = (reader.get_last_slot(), reader.get_status());
     let has_unreadable_blocks = status.unreadable_segment_count > 0
+        || status.is_unread
         || (status.last_cold_slot > Slot(0)
             && (status.cold_store).is_some_and(|store| store.is_failing()));
     GapReport {

@@ -87,6 +87,8 @@ struct State {
     suspect_segments: BTreeSet<u64>,
     /// Segments by tier and number, until the scrub has repeated the read with success.
     unreadable_segments: [BTreeMap<u64, FailedRead>; 2],
+    /// A scrub step of each tier has read tables since the start.
+    is_scrub_started: [bool; 2],
     /// The next slot of the check for a stale cold store after a start, or 0.
     stale_check_slot: Slot,
     /// Segments whose object of another chain the log has named.
@@ -121,6 +123,15 @@ impl Archive {
             oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
             missing_slot_count: state.catalog.gaps.count_slots(),
             unreadable_segment_count: state.unreadable_segments[Tier::Local as usize].len(),
+            is_unread: [Tier::Local, Tier::Cold].into_iter().any(|tier| {
+                let has_segments = match tier {
+                    Tier::Local => state.catalog.last_slot > Slot(0),
+                    Tier::Cold => {
+                        self.reader.cold_store.is_some() && state.catalog.last_cold_slot > Slot(0)
+                    }
+                };
+                has_segments && !state.is_scrub_started[tier as usize]
+            }),
             last_cold_slot: state.catalog.last_cold_slot,
             cold_store: (self.reader.cold_store.as_ref())
                 .map(|store| state.add_failed_read(store.get_status())),

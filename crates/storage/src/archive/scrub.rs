@@ -63,8 +63,10 @@ impl Archive {
             Tier::Local => Ok(()),
             Tier::Cold => self.check_newest_objects(),
         });
+        let result = result.and(self.check_oldest_segment(tier));
         let result = result.and(self.check_suspect_segment(tier));
         let result = result.and(self.advance_pass(tier, Depth::Tables, TABLES_PER_STEP, 0));
+        self.state.lock().is_scrub_started[tier as usize] = true;
         let growth_bytes = std::mem::take(&mut self.state.lock().scrub_growth_bytes[tier as usize]);
         result.and(self.advance_pass(tier, Depth::Blocks, step_bytes, growth_bytes))
     }
@@ -177,6 +179,19 @@ impl Archive {
             self.state.lock().stale_check_slot = slot;
         }
         Ok(())
+    }
+
+    /// A rule that expires or archives files by their age takes the oldest first, which a pass reaches last.
+    fn check_oldest_segment(&self, tier: Tier) -> Result<()> {
+        let slot = match (tier, &self.reader.cold_store) {
+            (Tier::Local, Some(_)) => self.state.lock().catalog.last_cold_slot.next(),
+            _ => Slot(1),
+        };
+        if slot > self.get_last_slot() {
+            return Ok(());
+        }
+        (self.check_position(tier, Depth::Tables, slot).map(drop))
+            .inspect_err(|error| self.record_failed_read(slot, error))
     }
 
     /// Damage is rarely confined to one block, so the rest of its segment is checked at full speed.

@@ -25,6 +25,8 @@ pub struct StorageStatus {
     pub unverified_slot_count: u64,
     /// The local segments whose last read failed with an error that no repair ends, such as `EACCES`.
     pub unreadable_segment_count: usize,
+    /// The scrub has yet to take its first step in a tier, so its segments may be unreadable.
+    pub is_unread: bool,
     /// The slots that were found damaged or lost.
     pub damaged_slot_count: u64,
     /// The missing slots that peers supplied.

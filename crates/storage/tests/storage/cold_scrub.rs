@@ -1,5 +1,6 @@
 //! Evicted segments that the cold store does not supply must not count as stored.
 
+use delmora_persistence::build_gap_report;
 use delmora_storage::{BackgroundTask, DiskFault, Ledger};
 use delmora_types::Slot;
 use strum::VariantArray;
@@ -66,4 +67,51 @@ fn first_scrub_step_finds_every_segment_that_a_stale_store_lacks() {
     ledger.run_step(BackgroundTask::ColdScrub).unwrap();
     assert_eq!(list_block_gaps(&ledger.get_reader()), [201..=384]);
     machine.repair_ledger(&ledger);
+}
+
+fn has_all_history(ledger: &Ledger) -> bool {
+    build_gap_report(&ledger.get_reader()).has_all_history
+}
+
+/// KB288, KB330.
+#[test]
+fn no_tier_counts_as_stored_after_a_start_until_its_scrub_has_read_from_it() {
+    let (machine, ..) = prepare_ledger(400);
+    let tasks = [BackgroundTask::LocalScrub, BackgroundTask::ColdScrub];
+    for first_index in 0..2 {
+        let ledger = machine.open_ledger().unwrap();
+        for index in [first_index, 1 - first_index] {
+            assert!(!has_all_history(&ledger));
+            ledger.run_step(tasks[index]).unwrap();
+        }
+        assert!(has_all_history(&ledger));
+    }
+}
+
+/// Makes the object of `first_slot` unreadable between two passes, and returns whether the chain
+/// counts as stored after the next step.
+fn is_stored_after_an_outage(first_slot: u64) -> bool {
+    let (_, cold_disk, ledger) = prepare_ledger(400);
+    ledger.run_step(BackgroundTask::LocalScrub).unwrap();
+    (0..20).for_each(|_| _ = ledger.run_step(BackgroundTask::ColdScrub).unwrap());
+    assert!(has_all_history(&ledger));
+    cold_disk.set_read_outage(Some(&get_object_name(first_slot)));
+    _ = ledger.run_step(BackgroundTask::ColdScrub);
+    has_all_history(&ledger)
+}
+
+/// KB288.
+#[test]
+fn the_oldest_object_stops_counting_in_the_step_after_it_becomes_unreadable() {
+    assert!(!is_stored_after_an_outage(1));
+}
+
+/// KB288: `journal/bugs/kb288-unreadable-object-counts-as-stored.md`.
+#[test]
+#[should_panic = "an unreadable object counts as stored"]
+fn any_object_stops_counting_in_the_step_after_it_becomes_unreadable() {
+    assert!(
+        !is_stored_after_an_outage(17),
+        "an unreadable object counts as stored"
+    );
 }
