@@ -1,6 +1,6 @@
 //! Opens the archive from its catalog, without listing the segments. Migrates a version 1 archive.
 
-use delmora_types::{ChainLink, ChainState, Genesis};
+use delmora_types::{ChainLink, ChainState, Genesis, Slot};
 use parking_lot::Mutex;
 
 use super::catalog::decode_state;
@@ -54,6 +54,9 @@ impl Archive {
                 ..identity
             }
             .save(root)?;
+        }
+        if let Some(store) = &cold_store {
+            store.bind_data_directory(root, catalog.last_cold_slot > Slot(0));
         }
         let reader = ArchiveReader::new(root.clone(), layout, &catalog, cold_store)?;
         let archive = Self {

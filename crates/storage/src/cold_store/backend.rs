@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 
-use crate::{File, Result, StorageError};
+use crate::{Directory, File, Result, StorageError};
 
 /// The parts that are written or read back at once, for each segment that waits.
 pub(super) const CONCURRENT_PART_COUNT: usize = 3;
@@ -45,6 +45,10 @@ pub(super) trait Backend: Send + Sync {
         parts: &mut dyn Iterator<Item = Result<Bytes>>,
         part_count: usize,
     ) -> Result<()>;
+    fn write_small_object(&self, name: &str, content: Bytes) -> Result<()> {
+        self.write_object(name, &mut std::iter::once(Ok(content)), 1)
+    }
+    fn bind_data_directory(&self, _data_directory: &Directory, _has_evicted: bool) {}
     fn remove_object(&self, name: &str) -> Result<()>;
     fn check_access(&self) -> Result<()>;
     fn cancel_requests(&self);

@@ -2,6 +2,7 @@
 
 mod backend;
 mod config;
+mod directory_binding;
 mod directory_upload;
 #[cfg(feature = "memory-file-system")]
 mod memory_backend;
@@ -22,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::data_directory::Identity;
 use crate::error::WithPath;
 use crate::operation_tracker::OperationTracker;
-use crate::{File, Result, StorageError};
+use crate::{Directory, File, Result, StorageError};
 
 /// Size of one upload part: the least that S3 accepts. The allocator reuses no buffer of 8 MiB or more.
 const PART_BYTES: usize = 5 << 20;
@@ -216,6 +217,18 @@ impl ColdStore {
         result
             .map(|()| statistics.uploaded_bytes += length)
             .map(|()| true)
+    }
+
+    /// Atomically and durably creates or replaces the object `name`, in one request to a bucket. The
+    /// result does not change [`Self::get_status`].
+    pub fn write_small_object(&self, name: &str, content: Vec<u8>) -> Result<()> {
+        self.backend.write_small_object(name, content.into())
+    }
+
+    /// From now on, a directory counts as missing unless it is the one that `data_directory` has used.
+    pub(crate) fn bind_data_directory(&self, data_directory: &Directory, has_evicted: bool) {
+        self.backend
+            .bind_data_directory(data_directory, has_evicted);
     }
 
     /// Removes the object `name` if it exists.

@@ -2,22 +2,25 @@
 
 use std::fmt::Display;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{TryFutureExt, try_join_all};
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::backend::{CONCURRENT_PART_COUNT, read_object_file};
+use super::directory_binding::DirectoryBinding;
 use super::directory_upload::DirectoryUpload;
 use super::s3_settings::find_proxy_address;
 use super::{Backend, ColdStoreConfig, build_error};
 use crate::data_directory::Identity;
+use crate::error::WithPath;
 use crate::operation_tracker::OperationTracker;
 use crate::{Directory, DiskFileSystem, File, OpenMode, Result};
 
@@ -35,6 +38,8 @@ pub(super) struct ObjectBackend {
     prefix: ObjectPath,
     /// The directory of a `file://` store.
     directory: Option<Directory>,
+    /// Unset for a reader, which writes no object.
+    binding: OnceLock<Arc<Mutex<DirectoryBinding>>>,
     /// `NETWORK_ID/PUBLIC_KEY`, the end of `prefix`.
     owner_path: String,
     /// The start of each error of a request. It names the proxy, if there is one.
@@ -74,6 +79,7 @@ impl ObjectBackend {
                 .flatten()
                 .map(|path| DiskFileSystem::get_directory(&path))
                 .transpose()?,
+            binding: OnceLock::new(),
             tracker,
             cancellation: CancellationToken::new(),
             runtime: Some(runtime.map_err(build_error)?),
@@ -297,8 +303,27 @@ impl Backend for ObjectBackend {
         // and the next mount would hide the only copy.
         self.check_access()?;
         match self.get_object_directory() {
-            Some(directory) => self.write_directory_object(directory, name, parts, part_count),
+            Some(directory) => {
+                self.write_directory_object(directory, name, parts, part_count)?;
+                // The volume can have been unmounted since the first check.
+                self.check_access()
+            }
             None => self.write_bucket_object(name, parts, part_count),
+        }
+    }
+
+    fn write_small_object(&self, name: &str, content: Bytes) -> Result<()> {
+        if self.directory.is_some() {
+            return self.write_object(name, &mut std::iter::once(Ok(content)), 1);
+        }
+        let (client, path) = (self.client.clone(), self.get_object_path(name));
+        self.run_request(async move { client.put(&path, content.into()).await.map(drop) })
+    }
+
+    fn bind_data_directory(&self, data_directory: &Directory, has_evicted: bool) {
+        let load = || Arc::new(DirectoryBinding::load(data_directory, has_evicted).into());
+        if self.directory.is_some() {
+            self.binding.get_or_init(load);
         }
     }
 
@@ -313,12 +338,13 @@ impl Backend for ObjectBackend {
     }
 
     fn check_access(&self) -> Result<()> {
-        if let Some(directory) = &self.directory {
-            let directory = directory.get_path().to_owned();
-            return self.run_request(async move {
-                (tokio::fs::metadata(&directory).await.map(drop))
-                    .map_err(|error| format!("directory {}: {error}", directory.display()))
+        if let Some((store, objects)) = self.directory.clone().zip(self.get_object_directory()) {
+            let binding = self.binding.get().cloned();
+            let check_directory = run_blocking(move || match binding {
+                Some(binding) => binding.lock().check_store(&store, &objects),
+                None => (std::fs::metadata(store.get_path()).map(drop)).with_path(store.get_path()),
             });
+            return self.run_request(check_directory.map_err(|error| format!("directory {error}")));
         }
         // No object has this prefix, so the listing is empty if the bucket exists.
         let (client, prefix) = (self.client.clone(), self.get_object_path("access-check"));

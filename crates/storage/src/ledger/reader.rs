@@ -13,7 +13,7 @@ use delmora_types::{
 
 use super::shared::Shared;
 use crate::archive::{Locator, Tier, Uses};
-use crate::{PermanentLogStatistics, Result, SlotSummary, StorageStatus};
+use crate::{ColdStore, PermanentLogStatistics, Result, SlotSummary, StorageStatus};
 
 /// A handle that sees every block whose [`super::Ledger::append_executed_block`] has returned. Methods named
 /// `get_*`, `is_*` and `list_*` do no I/O; the others can block on the disk or the cold store.
@@ -25,6 +25,11 @@ impl LedgerReader {
     /// Returns the path of the data directory.
     pub fn get_data_directory_path(&self) -> &Path {
         self.0.data_directory.get_path()
+    }
+
+    /// Returns the cold store. Dropping the ledger cancels its requests.
+    pub fn get_cold_store(&self) -> Option<ColdStore> {
+        self.0.archive.reader.cold_store.clone()
     }
 
     /// Returns the last appended slot, or 0.

@@ -7,7 +7,9 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions, StorageError};
+use delmora_storage::{
+    ArchiveReader, BackgroundTask, ColdStoreConfig, Ledger, LedgerOptions, StorageError,
+};
 use delmora_types::Slot;
 use url::Url;
 
@@ -147,6 +149,82 @@ fn unmounted_directory_receives_nothing_and_blocks_no_restart() {
 
     fs::rename(unmounted_path, fixture.get_cold_path()).unwrap();
     wait_until(|| !fixture.get_segment_path(257).exists());
+    fixture.check_reader(&reader);
+}
+
+/// Puts an empty directory at the path of the store, as an unmount does. Returns the store's new path.
+fn unmount_store(fixture: &Fixture) -> PathBuf {
+    let unmounted_path = fixture.directory.path().join("unmounted");
+    fs::rename(fixture.get_cold_path(), &unmounted_path).unwrap();
+    fs::create_dir(fixture.get_cold_path()).unwrap();
+    unmounted_path
+}
+
+/// Requires that an eviction step fails for the directory, and leaves the segment of `first_slot` local.
+#[track_caller]
+fn assert_store_is_refused(fixture: &Fixture, ledger: &Ledger, first_slot: u64) {
+    ledger.run_step(BackgroundTask::IndexMaintain).unwrap();
+    let message = (ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err()).to_string();
+    assert!(message.contains("mount its volume"), "{message}");
+    assert!(fixture.get_segment_path(first_slot).exists());
+    assert_eq!(ledger.get_reader().list_gaps(), []);
+}
+
+/// KB608. Release 0.5.0 wrote neither the record nor the marker.
+#[test]
+fn an_empty_mount_point_receives_nothing() {
+    for is_store_of_release_0_5_0 in [false, true] {
+        let mut fixture = Fixture::new();
+        let config = build_directory_config(&fixture, 0);
+        drop(open_evicted_ledger(&mut fixture, &config, 5));
+        if is_store_of_release_0_5_0 {
+            let _ = fs::remove_file(fixture.get_data_path().join("cold-store.json"));
+            let _ = fs::remove_file(get_object_path(&fixture, "store-id"));
+        }
+        let unmounted_path = unmount_store(&fixture);
+        let mut ledger = fixture.open_ledger(Some(config));
+        fixture.extend_ledger(&mut ledger, 256, 5);
+        assert_store_is_refused(&fixture, &ledger, 257);
+
+        // This fails unless the mount point is empty.
+        fs::rename(unmounted_path, fixture.get_cold_path()).unwrap();
+        wait_until(|| !fixture.get_segment_path(257).exists());
+        fixture.check_reader(&ledger.get_reader());
+    }
+}
+
+/// KB608.
+#[test]
+fn another_directory_is_refused_before_the_first_eviction_until_an_operator_accepts_it() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    let marker_path = get_object_path(&fixture, "store-id");
+    let mut ledger = fixture.open_ledger(Some(config));
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+    // An earlier outage has left a store in the mount point.
+    unmount_store(&fixture);
+    fs::create_dir_all(marker_path.parent().unwrap()).unwrap();
+    fs::write(&marker_path, "other").unwrap();
+    fixture.extend_ledger(&mut ledger, 520, 1);
+    assert_store_is_refused(&fixture, &ledger, 1);
+
+    fs::write(&marker_path, "").unwrap();
+    wait_until(|| !fixture.get_segment_path(1).exists());
+    fixture.check_reader(&ledger.get_reader());
+}
+
+#[test]
+fn an_emptied_directory_is_restored_without_an_operator() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    drop(open_evicted_ledger(&mut fixture, &config, 1));
+    let network_id = fixture.genesis.get_network_id().to_string();
+    fs::remove_dir_all(fixture.get_cold_path().join(network_id)).unwrap();
+    let ledger = fixture.open_ledger(Some(config));
+    let reader = ledger.get_reader();
+    wait_until(|| reader.get_status().missing_slot_count == 256);
+    reader.restore_blocks(&fixture.blocks).unwrap();
+    wait_until(|| !fixture.get_segment_path(1).exists());
     fixture.check_reader(&reader);
 }
 

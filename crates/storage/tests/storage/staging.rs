@@ -227,10 +227,9 @@ fn damaged_staged_batch_in_a_late_part_aborts_the_upload_until_its_repair() {
     let reader = ledger.get_reader();
     assert_eq!(list_block_gaps(&reader), [56..=56]);
     assert_eq!(reader.get_status().cold_store.unwrap().error, None);
-    assert_eq!(
-        fs::read_dir(get_object_path(&fixture, "")).unwrap().count(),
-        0
-    );
+    let entries = fs::read_dir(get_object_path(&fixture, "")).unwrap();
+    let names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
+    assert_eq!(names, ["store-id"]);
 
     reader.restore_blocks(&fixture.blocks[55..56]).unwrap();
     let content = fs::read(fixture.get_segment_path(1)).unwrap();
