@@ -215,6 +215,37 @@ fn validators_with_slow_disks_report_them_and_decline_to_lead() -> Verdict {
     Ok(())
 }
 
+/// KB675. In the second case one validator is down, and one disk hangs.
+#[test]
+fn every_validator_is_impaired_in_a_halt_that_hung_disks_cause() -> Verdict {
+    for stopped_count in [0, 1] {
+        let mut simulation = start_network(Scenario::new(1, 4), 3_000)?;
+        let validators = ValidatorSet::from(2..4 - stopped_count);
+        let crash =
+            simulation.start_fault(Fault::Crash((4 - stopped_count..4).into(), Crash::Kill))?;
+        let delay_ms = 20_000;
+        let fault = simulation.start_fault(Fault::SlowDisk {
+            validators,
+            delay_ms,
+        })?;
+        simulation.run_for(4_000)?;
+        for _ in 0..10 {
+            assert_eq!(
+                list_impaired(&simulation, Impairment::Isolated),
+                (0..2).into()
+            );
+            assert_eq!(list_impaired(&simulation, Impairment::SlowDisk), validators);
+            assert_eq!(simulation.count_slots(1_000)?, 0);
+        }
+        simulation.end_fault(fault)?;
+        simulation.end_fault(crash)?;
+        simulation.run_for(30_000)?;
+        let mut all = simulation.get_all().iter();
+        assert!(all.all(|validator| simulation.get_impairment(validator).is_none()));
+    }
+    Ok(())
+}
+
 #[test]
 fn nobody_declines_to_lead_while_over_f_disks_are_slow() -> Verdict {
     let mut simulation = start_wide_area_network()?;
