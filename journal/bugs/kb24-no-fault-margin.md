@@ -40,3 +40,11 @@ and participants send reviews only while as many respond. Until then the old set
   Three scenarios that need a takeover without a margin now pass `--fault-margin 0`.
 - **Cost.** With a region of four down, a change with the default waits for it. In a set of four, it needs all four.
 - **Limit.** Validators can still stop in the `W` slots between the key generation and the takeover. `submit` then names them.
+
+## After release 0.5.0
+
+In protocol version 3, `propose` gave a change of the set no margin and said nothing. It now refuses a set that tolerates a fault, unless `--fault-margin 0` waives the margin, and advises the switch to version 4.
+The test is `a_change_of_the_set_in_version_3_must_waive_its_fault_margin`, and the cost is that option in a script for version 3.
+
+The last `W` slots stay open. The takeover is scheduled in the state, and the slots from it on are already being proposed under the new set, so no later block can cancel it. A later check would only move the same window.
+`a_set_that_loses_its_margin_after_the_key_generation_does_not_take_over` is expected to fail.

@@ -440,6 +440,20 @@ impl Client {
         self.ask_validator(validator, request).await
     }
 
+    /// Returns why `/readyz` of one validator fails, or `None` if it is ready.
+    pub async fn get_unready_reason(
+        &self,
+        validator: ValidatorIndex,
+    ) -> Result<Option<String>, Error> {
+        let request = async |connection: &Connection| match connection.get_binary("/readyz").await {
+            Err(RequestError::Http { status, detail }) if status.as_u16() == 503 => {
+                Ok(Some(detail))
+            }
+            result => result.map(|_| None),
+        };
+        self.ask_validator(validator, request).await
+    }
+
     /// Returns what one validator observed of `slot`, unverified. It needs the role auditor or operator.
     pub async fn get_slot_trace(
         &self,

@@ -66,7 +66,13 @@ fn find_unready_reason(validator: ValidatorIndex, status: &Status) -> Option<Str
 
 pub fn run_status(arguments: StatusArguments) -> Result<()> {
     let answers = ask_validators(&arguments.network, async |client, validator| {
-        client.get_full_status(validator).await
+        let mut status = client.get_full_status(validator).await?;
+        // Release 0.4.0 states neither its release nor its readiness there.
+        let health = status.health.get_or_insert_default();
+        if health.release.is_none() {
+            health.unready_reason = client.get_unready_reason(validator).await?;
+        }
+        Ok(status)
     })?;
     let format_row = |slot: Option<Slot>, release: Option<&str>, condition: &str| {
         let slot = slot.map_or("-".into(), |slot| slot.to_string());

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
@@ -25,8 +25,8 @@ pub struct Arguments {
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_HOURS))]
     valid_hours: u64,
     /// How many validators of a new set must run beyond a quorum before it takes over. 0 lets it
-    /// take over with all the faults that it tolerates [default: half of those, rounded up, from
-    /// protocol version 4 on].
+    /// take over with all the faults that it tolerates [default: half of those, rounded up].
+    /// Protocol version 3 needs 0.
     #[arg(long, value_name = "COUNT")]
     fault_margin: Option<u32>,
     #[command(flatten)]
@@ -233,17 +233,24 @@ impl Operations {
 }
 
 /// Returns half of the faults that the validator set of `change` tolerates, or 0 if it has none.
-fn compute_default_margin(change: &Change, in_force: &Configuration, status: &ChangeStatus) -> u32 {
-    if !in_force.get_rules().has_fault_margins()
-        || !change
-            .operations
-            .iter()
-            .any(Operation::changes_validator_set)
-    {
-        return 0;
+/// Fails if the protocol version in force cannot require that margin.
+fn compute_default_margin(
+    change: &Change,
+    in_force: &Configuration,
+    status: &ChangeStatus,
+) -> Result<u32> {
+    if !(change.operations.iter()).any(Operation::changes_validator_set) {
+        return Ok(0);
     }
     let count = change.count_next_validators(&status.apply_amendments(in_force.clone()));
-    Configuration::compute_max_faults(count.max(1)).div_ceil(2) as u32
+    let margin = Configuration::compute_max_faults(count.max(1)).div_ceil(2) as u32;
+    ensure!(
+        margin == 0 || in_force.get_rules().has_fault_margins(),
+        "in protocol version {}, a new validator set takes over once a quorum of it runs, and one more failure then halts the chain; \
+         switch to version 4 first, or start all of its validators and pass --fault-margin 0",
+        in_force.get_protocol_version()
+    );
+    Ok(margin)
 }
 
 /// A participant of the key generation in progress keeps its index.
@@ -279,8 +286,10 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         );
         arguments.operations.extend_proposal(&mut proposal)?;
         let change = &mut proposal.change;
-        let fault_margin = (arguments.fault_margin)
-            .unwrap_or_else(|| compute_default_margin(change, &configuration, &status));
+        let fault_margin = (arguments.fault_margin).map_or_else(
+            || compute_default_margin(change, &configuration, &status),
+            Ok,
+        )?;
         (change.operations)
             .extend((fault_margin > 0).then_some(Operation::RequireFaultMargin { fault_margin }));
         client.check_change(&proposal.change).await?;

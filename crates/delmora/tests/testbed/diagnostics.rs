@@ -1,7 +1,12 @@
 //! The log lines and commands that explain a halt.
 
+use std::process::Command;
+
+use delmora_types::Parameters;
+use delmora_types::clock::get_unix_time_ms;
 use nix::sys::signal::Signal;
 
+use crate::local_network::{Host, LocalNetwork};
 use crate::operators::*;
 use crate::support::*;
 
@@ -64,4 +69,55 @@ fn a_halt_is_logged_and_its_slot_is_explained_after_a_restart() {
         "slot 99999 --config member.toml",
         "no listed validator",
     );
+}
+
+fn create_version_3_network() -> LocalNetwork {
+    LocalNetwork::with_version(3, 4, Parameters::new(get_unix_time_ms()), false)
+}
+
+/// KB604.
+#[test]
+fn status_shows_the_readiness_of_release_0_4_0() {
+    let network = create_version_3_network();
+    let directory = network.create_operator_directory();
+    let binary = std::env::var_os("DELMORA_PREVIOUS_BINARY")
+        .expect("set DELMORA_PREVIOUS_BINARY to the delmora binary of release 0.4.0");
+    let mut command = Command::new(binary);
+    command.args([
+        "validator",
+        "--config",
+        "validator.toml",
+        "--log-filter",
+        "error",
+    ]);
+    let _previous =
+        BackgroundProcess::spawn_command(command.current_dir(&network.hosts[0].directory));
+    let others = Vec::from_iter(network.hosts[1..].iter().map(Host::spawn_validator));
+    let run_status = || {
+        build_command(directory.path(), "status --config member.toml")
+            .output()
+            .unwrap()
+    };
+    wait_until("all are ready", || {
+        run_status().status.success().then_some(())
+    });
+
+    drop(others);
+    network.hosts[0].wait_for_text("/readyz", "halted");
+    let table = String::from_utf8(run_status().stdout).unwrap();
+    assert!(table.contains("NOT READY: halted"), "{table}");
+}
+
+/// KB24.
+#[test]
+fn a_change_of_the_set_in_version_3_must_waive_its_fault_margin() {
+    let network = create_version_3_network();
+    let directory = network.create_operator_directory();
+    let _validators = Vec::from_iter(network.hosts.iter().map(Host::spawn_validator));
+    network.hosts.iter().for_each(Host::wait_until_ready);
+    let path = directory.path();
+    let entry = create_joining_validator(path, 4, "127.0.0.1:1", "127.0.0.1:2");
+    let propose = format!("configuration propose --add-validator {entry} --config member.toml");
+    assert_fails_with(path, &propose, "pass --fault-margin 0");
+    run_successfully(path, &format!("{propose} --fault-margin 0"));
 }

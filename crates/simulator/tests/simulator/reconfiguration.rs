@@ -533,6 +533,24 @@ fn a_set_is_scheduled_only_while_a_quorum_of_it_can_sign() -> Verdict {
     Ok(())
 }
 
+/// KB24: `journal/bugs/kb24-no-fault-margin.md`.
+#[test]
+#[should_panic = "the new set has taken over without a margin"]
+fn a_set_that_loses_its_margin_after_the_key_generation_does_not_take_over() {
+    let change = PlannedChange::ReplaceAllWithMargin(1);
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[change]).unwrap();
+    let is_scheduled =
+        |simulation: &Simulation| simulation.get_latest_validators() == (4..8).into();
+    (simulation.run_until("the new set is scheduled", 60_000, is_scheduled)).unwrap();
+    (simulation.start_fault(Fault::Crash(ValidatorIndex(7).into(), Crash::Kill))).unwrap();
+    simulation.run_for(30_000).unwrap();
+    let in_force = simulation.get_governance().get_configurations()[0].clone();
+    assert!(
+        in_force.has_validator(ValidatorIndex(0)),
+        "the new set has taken over without a margin"
+    );
+}
+
 /// KB24. The restart reads the margin from the stored state.
 #[test]
 fn a_set_with_a_fault_margin_waits_until_its_successor_has_one() -> Verdict {
