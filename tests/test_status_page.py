@@ -275,6 +275,50 @@ def test_the_maximum_includes_the_latencies_from_before_a_restart(validators, pa
     assert page.inner_text("#latency-maximum") == "50 ms"
 
 
+def test_the_maximum_outlasts_the_fetched_slots_and_a_restart(validators, page):
+    status = fetch_ready_status(page, validators[0])
+    status["health"]["max_finality_ms"] = 5
+    status["finalized_slot"] = 10**6
+    latencies_ms = [9000]
+
+    def send_slots(route):
+        now_ms, last_slot = status["health"]["time_ms"], status["finalized_slot"]
+        summary = {"view": 0, "applied_count": 0, "proposer": 0}
+        summary |= {"timestamp_ms": now_ms, "finalized_at_ms": now_ms}
+        lines = [
+            summary | {"slot": last_slot - age, "finality_ms": latencies_ms[-1]}
+            for age in reversed(range(256))
+        ]
+        route.fulfill(body="\n".join(map(json.dumps, lines)))
+
+    page.route(re.compile("/v1/status"), lambda route: route.fulfill(json=status))
+    page.route(re.compile("/v1/block-summaries"), send_slots)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#latency-maximum")).to_have_text("9,000 ms")
+    latencies_ms.append(50)
+    status["finalized_slot"] += 300
+    expect(page.locator("#latency-median")).to_have_text("50 ms")
+    assert page.inner_text("#latency-maximum") == "9,000 ms"
+
+
+def test_a_selection_outlasts_a_refresh(validators, page):
+    def add_warning(route):
+        body = route.fetch().json()
+        body["health"]["warnings"] = ["a command to copy"]
+        route.fulfill(json=body)
+
+    page.route(re.compile("/v1/status"), add_warning)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#responding-count")).to_have_text("7 of 7")
+    for selector in ["#network", "#warnings li", "#regions h3"]:
+        element = page.locator(selector).first
+        element.evaluate("element => getSelection().selectAllChildren(element)")
+        slot = page.locator("#finalized-slot")
+        expect(slot).not_to_have_text(slot.inner_text())
+        assert page.evaluate("getSelection().toString()") == element.inner_text()
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_slot_without_a_latency_is_not_drawn_as_the_fastest(validators, page):
     open_page_after_a_restart(validators[0], page)
     bars = page.locator("#slots li")
@@ -336,3 +380,7 @@ def test_the_page_of_an_observer_shows_its_lag(devnet, page):
     expect(page.locator("#health")).to_contain_text("Not ready: lagging")
     send_signal(devnet["validators"][4:], signal.SIGCONT)
     expect(page.locator("#health")).to_have_text("Ready")
+
+    page.route(re.compile("/v1/status"), lambda route: route.abort())
+    expect(page.locator("#health")).to_contain_text("No contact with this")
+    assert "this validator" not in page.inner_text("body")

@@ -21,8 +21,19 @@ const formatLatency = (ms) => (ms === undefined ? "–" : `${formatNumber(ms)} m
 
 class Refusal extends Error {}
 
+// Replacing a node would end the user's selection of its text, so both functions keep what is equal.
 function setText(id, text) {
-  getElement(id).textContent = text;
+  if (getElement(id).textContent !== String(text)) getElement(id).textContent = text;
+}
+
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (current === undefined) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
 function createElement(tag, properties, ...children) {
@@ -109,8 +120,9 @@ function renderFigures(summaries, { time_ms, stall_ms, max_finality_ms }, isBehi
     finalized_at_ms > time_ms - RATE_PERIOD_MS && timestamp_ms > summaries.at(-1).timestamp_ms - RATE_PERIOD_MS));
   const medianMs = latencies[Math.floor(latencies.length / 2)];
   // The page can still have latencies from before the validator's restart, which its maximum lacks.
-  const recent = summaries.filter(({ finalized_at_ms }) => finalized_at_ms > time_ms - MAXIMUM_PERIOD_MS);
-  const chartMaximumMs = sortLatencies(recent).at(-1);
+  const measured = new Map([...measuredSummaries, ...summaries].map((summary) => [summary.slot, summary]));
+  measuredSummaries = [...measured.values()].filter(({ finalized_at_ms }) => finalized_at_ms > time_ms - MAXIMUM_PERIOD_MS);
+  const chartMaximumMs = sortLatencies(measuredSummaries).at(-1);
   const maximumMs = chartMaximumMs > (max_finality_ms ?? 0) ? chartMaximumMs : max_finality_ms;
   const ongoing = `over ${formatLatency(stall_ms)}`;
   const figures = {
@@ -176,7 +188,7 @@ function renderValidators(configuration, status) {
     return createElement("li", properties, createElement("b", {}, `#${index}`), failure ?? `lag ${lag ?? "?"}`);
   };
   const regions = Map.groupBy(configuration.validators, (validator) => validator.region);
-  getElement("regions").replaceChildren(...[...regions].map(([region, validators]) => createElement(
+  updateChildren(getElement("regions"), [...regions].map(([region, validators]) => createElement(
     "div", {}, createElement("h3", {}, region), createElement("ul", {}, ...validators.map(createCell)),
   )));
   const respondingCount = configuration.validators.filter(({ index }) => !describeFailure(index)).length;
@@ -187,6 +199,8 @@ function renderValidators(configuration, status) {
 function renderIdentity(configuration, status) {
   const own = configuration.validators.find(({ index }) => index === status.validator);
   const { observer } = status;
+  role = observer ? "observer" : "validator";
+  setText("role", role);
   document.title = observer ? `Delmora observer ${observer.name}` : `Delmora validator ${status.validator}`;
   const detail = observer ? `lag ${formatLatency(observer.lag_ms)}` : own?.region ?? "not in the validator set";
   setText("title", `${document.title} · ${detail}`);
@@ -196,8 +210,9 @@ function renderIdentity(configuration, status) {
 }
 
 function renderHealth(className, text, warnings) {
-  Object.assign(getElement("health"), { className, textContent: text });
-  getElement("warnings").replaceChildren(...warnings.map((warning) => createElement("li", {}, warning)));
+  getElement("health").className = className;
+  setText("health", text);
+  updateChildren(getElement("warnings"), warnings.map((warning) => createElement("li", {}, warning)));
 }
 
 function renderStalePage(className, cause) {
@@ -216,7 +231,7 @@ async function refreshPage() {
   const isLagging = lagMs > LAG_THRESHOLD_MS;
   const isBehind = status.state !== "ready" || isLagging;
   // The address may serve another network after a restart.
-  if (previousNetworkId !== configuration.network_id) summaries = [];
+  if (previousNetworkId !== configuration.network_id) [summaries, measuredSummaries] = [[], []];
   let summaryError;
   try {
     if (!isLagging) summaries = await fetchSummaries(summaries, status);
@@ -253,18 +268,21 @@ async function refreshPage() {
 
 let configuration;
 let summaries = [];
+// Those of the last MAXIMUM_PERIOD_MS.
+let measuredSummaries = [];
+let role = "server";
 let selectedSlot;
 let lastContact = new Date();
 getElement("slot-selector").addEventListener("input", ({ target }) => selectSlot(target.valueAsNumber));
 for (;;) {
   // A page that already shows a failure keeps its message.
   const timer = getElement("health").className === "unhealthy" ? undefined :
-    setTimeout(renderStalePage, SLOW_REFRESH_MS, "degraded", "Waiting for this validator");
+    setTimeout(renderStalePage, SLOW_REFRESH_MS, "degraded", `Waiting for this ${role}`);
   try {
     await refreshPage();
     lastContact = new Date();
   } catch (error) {
-    const cause = error instanceof Refusal ? `The validator refuses requests (${error.message})` : "No contact with this validator";
+    const cause = error instanceof Refusal ? `The ${role} refuses requests (${error.message})` : `No contact with this ${role}`;
     renderStalePage("unhealthy", cause);
   }
   clearTimeout(timer);

@@ -352,6 +352,7 @@ impl ConsensusLoop {
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
         self.sinks.runtime_records.restore_deleted_files();
+        self.state.core_activity.lock().record_run(Instant::now());
         let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
         self.replica.handle_input(now, report);
         let report = Input::DiskFailureReported(is_disk_failing(&self.state));

@@ -3,7 +3,7 @@
 mod progress;
 mod warnings;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use delmora_core::Retirement;
 
@@ -27,6 +27,9 @@ const STUCK_THREAD_THRESHOLD: Duration = Duration::from_secs(30);
 pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
     let stall = get_stall(state);
     let missing_block_count = state.reader.get_status().missing_slot_count;
+    // A full WAL stops the core too, but the other threads have run.
+    let has_paused =
+        state.core_activity.lock().has_paused(Instant::now()) && !is_disk_failing(state);
     let report = &state.core.lock().report;
     let reasons = [
         describe_hung_disk(state),
@@ -49,7 +52,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
             .map(|retirement| describe_retirement(retirement).to_owned()),
         (report.retirement.is_none() && !state.get_committee().has_validator(state.own_index))
             .then(|| "joining: this validator is not in the configuration yet".to_owned()),
-        describe_progress(&state.get_committee(), report, stall),
+        describe_progress(&state.get_committee(), report, stall, has_paused),
         describe_unknown_set(&state.get_committee(), report, stall),
     ];
     join_reasons(reasons.into_iter().flatten())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use delmora_core::{Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report};
 use delmora_storage::LedgerReader;
@@ -17,6 +17,32 @@ use crate::node_state::NodeState;
 
 /// The seals that a response announces: 2 s of slots, which covers a small bank's gaps.
 const SEAL_TIME_COUNT: usize = 8;
+
+/// A longer gap between two snapshots is a pause of the process. The stall counts as its effect for
+/// this long afterwards too.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(3);
+
+/// When the core has run.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CoreActivity {
+    last_run_at: Option<Instant>,
+    resumed_at: Option<Instant>,
+}
+
+impl CoreActivity {
+    pub fn record_run(&mut self, now: Instant) {
+        let previous = self.last_run_at.replace(now);
+        if previous.is_some_and(|time| now - time > PAUSE_THRESHOLD) {
+            self.resumed_at = Some(now);
+        }
+    }
+
+    /// Returns whether the core's view of the network may be from before a pause.
+    pub fn has_paused(&self, now: Instant) -> bool {
+        (self.last_run_at).is_some_and(|time| now - time > PAUSE_THRESHOLD)
+            || (self.resumed_at).is_some_and(|time| now - time < PAUSE_THRESHOLD)
+    }
+}
 
 /// A copy of the core's observable state, a few hundred milliseconds old at most.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +73,7 @@ pub(crate) struct SharedState {
     /// See [`crate::Config::config_file`].
     pub config_file: PathBuf,
     pub core: Mutex<CoreSnapshot>,
+    pub core_activity: Mutex<CoreActivity>,
     /// The peers whose consensus lane is up.
     pub connections: Mutex<BTreeSet<ValidatorIndex>>,
     pub membership: Mutex<Membership>,
@@ -80,6 +107,7 @@ impl SharedState {
             own_index,
             config_file,
             core: Mutex::default(),
+            core_activity: Mutex::default(),
             reply_credits: ReplyCredits::default(),
             connections: Mutex::default(),
             membership: Mutex::new(membership),
@@ -107,5 +135,23 @@ impl SharedState {
     pub fn begin_shutdown(&self) {
         self.node.begin_shutdown();
         self.wal_health.cancel_retries();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// KB609.
+    #[test]
+    fn a_pause_counts_from_before_the_next_run_until_shortly_after_it() {
+        let (start, mut activity) = (Instant::now(), CoreActivity::default());
+        let verdicts = [0, 1, 21, 22, 23, 24].map(|seconds| {
+            let now = start + Duration::from_secs(seconds);
+            let has_paused = activity.has_paused(now);
+            activity.record_run(now);
+            has_paused
+        });
+        assert_eq!(verdicts, [false, false, true, true, true, false]);
     }
 }

@@ -10,6 +10,8 @@ use crate::state::SharedState;
 
 /// The chain counts as halted when a block is overdue by this much.
 const HALT_THRESHOLD: Duration = Duration::from_secs(5);
+/// A starting validator has the statuses of its running peers after this time.
+const CONNECTION_PERIOD: Duration = Duration::from_secs(1);
 
 /// The validators of a configuration that do not vote.
 pub(crate) struct NonVoters {
@@ -76,17 +78,32 @@ pub(super) fn get_stall(state: &SharedState) -> Duration {
     let genesis_time = Duration::from_millis(state.genesis.get_parameters().genesis_time_ms);
     let chain_age = get_unix_time().saturating_sub(genesis_time);
     let local_stall = state.tip.lock().published_at.elapsed().min(chain_age);
-    if state.core.lock().report.is_ready {
+    let core = state.core.lock();
+    if core.report.is_ready {
         return local_stall;
     }
+    let is_tip_confirmed = is_tip_confirmed(&core.report, state.own_index);
+    drop(core);
     let next_start = Duration::from_millis(state.reader.get_state().get_next_start_ms());
-    select_stall(local_stall, get_unix_time().saturating_sub(next_start))
+    let next_slot_age = get_unix_time().saturating_sub(next_start);
+    select_stall(local_stall, next_slot_age, is_tip_confirmed)
+}
+
+/// Returns whether a peer is at this validator's finalized slot, and none is ahead.
+fn is_tip_confirmed(report: &Report, own_index: ValidatorIndex) -> bool {
+    let peers = (report.peers.iter()).filter(|peer| peer.validator != own_index);
+    // A peer without a status has slot 0.
+    report.finalized > Slot(0) && peers.map(|peer| peer.finalized).max() == Some(report.finalized)
 }
 
 /// A restart resets `local_stall`, so until the rejoin a halt is measured by `next_slot_age`.
-/// Below the threshold, that age may only be this validator's own downtime.
-fn select_stall(local_stall: Duration, next_slot_age: Duration) -> Duration {
-    match local_stall > HALT_THRESHOLD {
+/// At first that age may only be this validator's own downtime, unless a peer confirms its tip.
+fn select_stall(
+    local_stall: Duration,
+    next_slot_age: Duration,
+    is_tip_confirmed: bool,
+) -> Duration {
+    match local_stall > HALT_THRESHOLD || (is_tip_confirmed && local_stall > CONNECTION_PERIOD) {
         true => local_stall.max(next_slot_age),
         false => local_stall,
     }
@@ -141,6 +158,7 @@ pub(super) fn describe_progress(
     configuration: &Configuration,
     report: &Report,
     stall: Duration,
+    has_paused: bool,
 ) -> Option<String> {
     let parameters = configuration.get_parameters();
     let (finalized, network_slot) = (report.finalized, get_network_slot(configuration, report));
@@ -150,6 +168,9 @@ pub(super) fn describe_progress(
         ));
     }
     (stall > HALT_THRESHOLD + Duration::from_millis(parameters.slot_interval_ms)).then(|| {
+        if has_paused {
+            return format!("behind: this process was paused, and has no block after slot {finalized} yet");
+        }
         let non_voters = NonVoters::from_report(configuration, report);
         let (validator_count, quorum) = (configuration.get_validator_count(), configuration.get_quorum());
         let summary = format!(
@@ -189,7 +210,7 @@ mod tests {
             peers: peers.into(),
             ..Report::default()
         };
-        describe_progress(&genesis, &report, Duration::ZERO)
+        describe_progress(&genesis, &report, Duration::ZERO, false)
     }
 
     #[test]
@@ -205,7 +226,7 @@ mod tests {
             peers: (0..7).map(build_peer).collect(),
             ..Report::default()
         };
-        let reason = describe_progress(&network.genesis, &report, Duration::from_secs(9));
+        let reason = describe_progress(&network.genesis, &report, Duration::from_secs(9), false);
         assert_eq!(
             reason.unwrap(),
             "halted: no block after slot 0 for 9 s; 4 of 7 validators respond and can sign, the quorum is 5; \
@@ -221,7 +242,8 @@ mod tests {
             is_next_block_missing: true,
             ..Report::default()
         };
-        let reason = describe_progress(&network.genesis, &report, Duration::from_secs(9)).unwrap();
+        let reason =
+            describe_progress(&network.genesis, &report, Duration::from_secs(9), false).unwrap();
         let expected = "slot 11 is certified, but no peer has served its block";
         assert!(reason.contains(expected), "{reason}");
     }
@@ -249,9 +271,40 @@ mod tests {
             let stall = select_stall(
                 Duration::from_secs(local_s),
                 Duration::from_secs(next_slot_age_s),
+                false,
             );
             assert_eq!(stall.as_secs(), expected_s);
         }
+    }
+
+    /// KB609.
+    #[test]
+    fn a_peer_at_the_same_slot_shows_a_halt_soon_after_a_restart() {
+        for (peer_slots, expected_s) in [([10, 0, 0], 2), ([10, 10, 0], 45), ([10, 10, 11], 2)] {
+            let build_peer = |(index, slot)| PeerReport {
+                validator: ValidatorIndex(index),
+                finalized: Slot(slot),
+                ..PeerReport::default()
+            };
+            let report = Report {
+                finalized: Slot(10),
+                peers: (0..).zip(peer_slots).map(build_peer).collect(),
+                ..Report::default()
+            };
+            let [local_stall, next_slot_age] = [2, 45].map(Duration::from_secs);
+            let is_confirmed = is_tip_confirmed(&report, ValidatorIndex(0));
+            let stall = select_stall(local_stall, next_slot_age, is_confirmed);
+            assert_eq!(stall.as_secs(), expected_s, "{peer_slots:?}");
+        }
+    }
+
+    /// KB609.
+    #[test]
+    fn a_stall_by_an_own_pause_is_no_halt() {
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1")], 2).unwrap();
+        let stall = Duration::from_secs(20);
+        let reason = describe_progress(&network.genesis, &Report::default(), stall, true).unwrap();
+        assert!(reason.starts_with("behind: "), "{reason}");
     }
 
     #[test]
