@@ -18,7 +18,7 @@ The rules that replace them are R6 and S8 of `docs/protocol.md`. This entry has 
 | `init` | Writes a record, and refuses if one shows a signature | Trusting a WAL that has never signed: an image taken just after `init` would repeat KB32 |
 
 A record is one `pwrite` to each file for each fsync with a signature, on the consensus thread.
-**Limit:** after a rollback to 0.4.0 in the same boot, a snapshot from exactly the moment of that rollback matches the record.
+Below protocol version 4 it confirms no WAL, since release 0.4.0 can have signed meanwhile ([KB503](bugs/kb503-snapshot-from-a-rollback-to-0-4-0.md)).
 
 `resume` and the override share one channel, a locked file in `data_dir`. A socket in the runtime directory would be missing exactly where no tmpfs is usable, and any local user could take an abstract socket's name.
 A devnet runs the real command with its own clock. A variable that implies it would outlive its incident, as the flag of KB190 did.

@@ -60,3 +60,23 @@ Fixed by rule R1 ([restarts-and-clocks.md](../restarts-and-clocks.md)). The time
 `a_quorum_of_unmarked_snapshots_halts` passes unchanged, and the mutations `skip-silent-peers` and `trust-wal-behind-record` fork.
 
 **Limit.** Nothing exposes a snapshot of memory, or snapshots under an hour old of a set in which no honest validator has kept a later watermark. They equal a restart in every input.
+
+## After release 0.5.0
+
+A model tester forked the chain with young snapshots of a whole set and a boot. The recovery from a power loss of all must stay unaided, so only a witness outside the disks can tell the two apart.
+
+| Witness | Result |
+|---|---|
+| Evicted segments above the tip | Useless: a segment leaves after `local_budget_bytes`, days later by the example's setting |
+| A watermark that each validator writes to its cold store every 10 s | Built. A start without a runtime record reads it, and a WAL below it has lost state |
+| A file beside the key, with the position | A snapshot of the machine restores it too, and the unit cannot write there |
+| A TPM counter | Not built: many hosts and containers have none, and no test machine has one |
+| The banks' receipts | They arrive after the second chain is finalized |
+
+The watermark is stored only after its fsync, so a power loss never looks like a rollback. It is signed, so that write access to the store cannot raise a signing floor. It confirms nothing: an old or missing object changes no rule.
+A set halts instead of forking once more than `f` of its validators have detected their snapshots.
+
+- **Tests.** `cold_stores_expose_snapshots_of_a_whole_set_and_delay_no_common_reboot` and `a_watermark_of_another_key_in_the_cold_store_is_ignored`.
+- **Cost.** 8,640 small writes a day for each validator. A hung store delays the first start after a boot by 5 s.
+- **What remains.** The fork, for snapshots under an hour old after a boot, if at most `f` validators have a cold store that answers within 5 s, was not restored with them, and was written after the snapshot.
+  `snapshots_of_a_whole_set_are_detected_after_a_boot_without_cold_stores` is expected to fail.

@@ -7,6 +7,7 @@ use delmora_types::{Genesis, SecretKey, Signer, ValidatorIndex, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::RuntimeRecord;
+use crate::message::Position;
 
 /// How votes, timeouts and coin shares reach the validators that need their certificate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +142,12 @@ pub struct Config {
     /// The host's uptime at the start, if it is known (S8).
     #[serde(skip)]
     pub start_uptime_ms: Option<u64>,
+    /// A position that this key has signed, from outside the host. A WAL below it is lost state (R6.2).
+    #[serde(skip)]
+    pub witnessed_position: Position,
+    /// The key may have signed more than the runtime record shows, which then confirms no WAL (R6.1).
+    #[serde(skip)]
+    pub is_record_outdated: bool,
     /// The cores that the process may use, which limit its verification jobs.
     #[serde(skip)]
     pub core_count: usize,
@@ -173,6 +180,8 @@ impl Default for Config {
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,
             start_uptime_ms: None,
+            witnessed_position: Position::default(),
+            is_record_outdated: false,
             core_count: 2,
             small_job_delay_ms: 0,
             requests_stalled_state: true,

@@ -27,6 +27,7 @@ use crate::state::{CoreSnapshot, SharedState};
 use crate::thread_load::LoadSampler;
 use crate::wal::WalWriter;
 use crate::watchdog::TaskTimer;
+use crate::witnesses::WitnessWriter;
 
 /// Timers and output get a turn after this many commands.
 const MAX_COMMANDS_PER_TURN: usize = 64;
@@ -37,6 +38,7 @@ const MAX_WAIT_MS: u64 = 1_000;
 /// The destinations of the core's output.
 pub(crate) struct Sinks {
     pub runtime_records: RuntimeRecordFiles,
+    pub witnesses: WitnessWriter,
     pub network: delmora_network::Handle,
     pub wal: WalWriter,
     pub jobs: JobPool,
@@ -232,6 +234,7 @@ impl ConsensusLoop {
         } = output;
         if let Some(record) = runtime_record {
             self.sinks.runtime_records.write_record(record);
+            self.sinks.witnesses.record_position(record.position);
         }
         let mut outgoing = Vec::new();
         for action in actions {

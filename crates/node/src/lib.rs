@@ -49,6 +49,7 @@ mod threads;
 mod validator;
 mod wal;
 mod watchdog;
+mod witnesses;
 
 use delmora_api::log_throttle;
 

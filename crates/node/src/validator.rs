@@ -8,7 +8,8 @@ use delmora_core::{RuntimeRecord, Setup};
 use delmora_network::Network;
 use delmora_persistence::{Recovered, log_first_start, recover_replica};
 use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
-use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{ChainState, Genesis, GenesisVerifier, ValidatorKeys};
 use parking_lot::RwLock;
 
 use crate::attester::start_attesters;
@@ -31,7 +32,11 @@ use crate::scheduler::{CoreTask, create_scheduler};
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::{Threads, get_api_thread_count, get_core_count};
 use crate::wal::WalWriter;
+use crate::witnesses::{KeyMarker, WitnessWriter, read_stored_position};
 use crate::{Config, Error};
+
+/// `delmora init` vouches for a validator of the genesis until this long after the genesis time.
+const MAX_FIRST_START_DELAY_MS: u64 = 3_600_000;
 
 /// A validator that takes part in the protocol. [`Validator::serve_until`] adds its API.
 pub struct Validator {
@@ -78,6 +83,13 @@ impl Validator {
         };
         let ledger = Ledger::open(&directory, &genesis, options.clone())?;
         let chain_state = ledger.get_reader().get_state();
+        let cold_store = ledger.get_reader().get_cold_store();
+        setup.config.is_record_outdated = may_have_signed_beyond_record(&setup, &chain_state);
+        if let Some(store) =
+            (cold_store.clone()).filter(|_| runtime_records.find_signing_record().is_none())
+        {
+            setup.config.witnessed_position = read_stored_position(&setup, store)?;
+        }
         let max_block_bytes = chain_state
             .get_configuration()
             .get_parameters()
@@ -147,6 +159,12 @@ impl Validator {
 
         let sinks = Sinks {
             runtime_records,
+            witnesses: WitnessWriter::start(
+                &mut threads,
+                &setup,
+                KeyMarker::new(&setup, &config.key_file),
+                cold_store,
+            )?,
             network: network.get_handle(),
             wal: WalWriter::start(
                 &mut threads,
@@ -228,7 +246,11 @@ impl Validator {
 pub fn initialize_data_directory(config: &Config) -> Result<(), Error> {
     let (setup, keys) = load_setup(config)?;
     let network_id = setup.genesis.get_network_id();
-    if let Some(path) = open_runtime_records(&setup, config).find_signing_record() {
+    let (records, marker) = (
+        open_runtime_records(&setup, config),
+        KeyMarker::new(&setup, &config.key_file),
+    );
+    if let Some(path) = records.find_signing_record().or(marker.find_file()) {
         return Err(Error::KeyHasSigned(path.to_owned()));
     }
     let directory = DataDirectory::create(&config.data_dir, &network_id, &keys.get_public_key())?;
@@ -237,6 +259,19 @@ pub fn initialize_data_directory(config: &Config) -> Result<(), Error> {
     // The directory's path can be resolved only now.
     open_runtime_records(&setup, config).write_record(RuntimeRecord::FIRST_START);
     Ok(())
+}
+
+/// R6.1: returns whether the key can have signed more than its runtime record shows.
+fn may_have_signed_beyond_record(setup: &Setup, chain_state: &ChainState) -> bool {
+    let first_position = RuntimeRecord::FIRST_START.position;
+    if (setup.runtime_record).is_some_and(|record| record.position > first_position) {
+        // Release 0.4.0 keeps no record.
+        return chain_state.get_configuration().get_protocol_version() < 4;
+    }
+    // A quorum of the genesis that starts this late has more probably lost its disks and run `init`.
+    let genesis_time_ms = setup.genesis.get_parameters().genesis_time_ms;
+    setup.genesis.has_validator(setup.index)
+        && get_unix_time_ms() > genesis_time_ms.saturating_add(MAX_FIRST_START_DELAY_MS)
 }
 
 fn open_runtime_records(setup: &Setup, config: &Config) -> RuntimeRecordFiles {

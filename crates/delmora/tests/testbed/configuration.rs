@@ -598,6 +598,7 @@ fn a_validator_of_an_abandoned_set_is_unready_with_the_cause() {
     for (index, peer) in peers.iter().enumerate() {
         network.reboot_host(index);
         fs::remove_dir_all(peer.directory.join("data")).unwrap();
+        fs::remove_file(peer.directory.join("key.json.signed")).unwrap();
         run_successfully(&peer.directory, "init --config validator.toml");
     }
     let _validators = Vec::from_iter(peers.iter().map(|peer| peer.spawn_validator()));

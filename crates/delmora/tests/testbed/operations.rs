@@ -294,6 +294,7 @@ fn verify_distinguishes_another_chain_from_an_outage() {
     for index in 0..VALIDATOR_COUNT {
         let operator = network.get_directory(index);
         fs::remove_dir_all(operator.join("data")).unwrap();
+        fs::remove_file(operator.join("validator-key.json.signed")).unwrap();
         run_successfully(&operator, "init --config validator.toml");
     }
     let mut validators = network.start_validators();

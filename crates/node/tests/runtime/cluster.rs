@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use delmora_client::{
     Client, ClientConfig, Endpoint, ProofVerifier, Resolution, generate_transfer_id,
@@ -18,7 +18,9 @@ use delmora_storage::LedgerOptions;
 use delmora_types::api::Status;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
-use delmora_types::{MemberId, Parameters, Slot, Transfer, TransferBody, ValidatorIndex};
+use delmora_types::{
+    Configuration, MemberId, Parameters, Slot, Transfer, TransferBody, ValidatorIndex,
+};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
@@ -65,15 +67,19 @@ pub async fn wait_until(mut check: impl AsyncFnMut() -> Result<(), String>) {
 impl Cluster {
     /// Writes the files of a network with short slots and a small window. Starts nothing.
     pub fn new() -> Self {
+        Self::create(get_unix_time_ms(), Configuration::MAX_PROTOCOL_VERSION)
+    }
+
+    pub fn create(genesis_time_ms: u64, protocol_version: u32) -> Self {
         let directory = TempDir::new().unwrap();
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let parameters = Parameters {
             slot_interval_ms: 50,
             window: 16,
-            ..Parameters::new(now_ms)
+            ..Parameters::new(genesis_time_ms)
         };
         let locations = [(); VALIDATOR_COUNT].map(|()| ("region", reserve_address().to_string()));
         let network = deal_network(rand::random(), parameters, &locations, 2).unwrap();
+        let network = network.with_protocol_version(protocol_version).unwrap();
         network
             .genesis
             .save(directory.path().join("genesis.json"))

@@ -291,6 +291,7 @@ async fn validator_stops_when_its_peers_have_certified_another_chain() {
     // A false first start makes a quorum sign every slot again, without the transfer.
     for config in &cluster.configs[1..] {
         fs::remove_dir_all(&config.data_dir).unwrap();
+        fs::remove_file(config.key_file.with_added_extension("signed")).unwrap();
         initialize_data_directory(config).unwrap();
     }
     cluster.start_validators(1..VALIDATOR_COUNT).await;

@@ -38,7 +38,7 @@ pub(crate) struct Rejoin {
     handshake: Handshake,
     /// The WAL certified every slot through this one at the start, so clients may have seen them.
     pub restored_through: Slot,
-    /// The position in the runtime record at the start.
+    /// The highest position in the runtime record or in the cold store at the start.
     recorded_position: Position,
     /// The runtime record or an operator states that the WAL is current, so no silent peer is needed.
     is_wal_confirmed: bool,
@@ -55,12 +55,14 @@ impl Rejoin {
         let logged = restored.logged.unwrap_or_default();
         let process_tag = Position::derive_process_tag(&nonce);
         let record = restored.runtime_record;
+        let recorded_position = record.map(|record| record.position).unwrap_or_default();
         Self {
             guard: SigningGuard::new(context, process_tag, logged, restored.floor_override),
             handshake: Handshake::new(nonce),
             restored_through: restored.restored_through,
-            recorded_position: record.map(|record| record.position).unwrap_or_default(),
-            is_wal_confirmed: record.is_some_and(|record| record.confirms_wal(logged.position)),
+            recorded_position: recorded_position.max(context.config.witnessed_position),
+            is_wal_confirmed: record.is_some_and(|record| record.confirms_wal(logged.position))
+                && !context.config.is_record_outdated,
             is_verified: false,
             is_ready: false,
             stored_record: None,

@@ -141,6 +141,14 @@ fn a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain() -> Verdic
     Ok(())
 }
 
+/// KB21: `journal/bugs/kb21-clock-step-at-restart.md`. The clocks are corrected after the wait of five minutes.
+#[test]
+#[should_panic = "invariant: Validity, detail: \"timestamp"]
+fn a_common_reboot_into_clocks_that_stay_half_an_hour_ahead_never_reaches_the_chain() {
+    let simulation = start_booting_network(4).unwrap();
+    reboot_into_wrong_clocks(simulation, 4, HOUR_MS / 2, 310_000).unwrap();
+}
+
 /// `f` hosts stay down and `f` clocks stay wrong, so only `f + 1` samples show the correction.
 #[test]
 fn a_corrected_median_replaces_the_calibration_of_a_common_reboot() -> Verdict {
