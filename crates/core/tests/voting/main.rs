@@ -9,5 +9,7 @@ mod ingress;
 mod leader_views;
 mod overload;
 mod peers;
+mod proofs;
+mod repeated_offers;
 mod verification;
 mod window;
