@@ -9,8 +9,8 @@ use delmora_types::api::EvidenceVerifier;
 use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, FinalizedBlock, Genesis,
-    GenesisVerifier, Hash, MemberId, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof,
-    Transfer, Verifier,
+    GenesisVerifier, Hash, MemberId, Parameters, Receipt, Result, SignatureSet, Slot,
+    SlotCommitment, SlotProof, Transfer, Verifier,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -35,8 +35,8 @@ pub struct ProofVerifier {
     slot_proofs: Vec<Mutex<Option<Arc<SlotProof>>>>,
     /// Signals that an entry of `slot_proofs` is about to change.
     slot_proof_verified: Notify,
-    /// The last verified digest of absence claims. The transfers of one response share it.
-    absence_digest: Mutex<Option<Hash>>,
+    /// The last verified digest of absence claims, with its signatures. The transfers of one response share them.
+    verified_absences: Mutex<Option<(Hash, SignatureSet)>>,
     /// See [`Self::take_unconfirmed_hashes`]. `None` unless this verifies saved files.
     unconfirmed_hashes: Option<Mutex<BTreeSet<(Slot, Hash)>>>,
     /// Whether a set that has not ended attests each outcomes root of a protocol version 1 slot in the saved files.
@@ -62,7 +62,7 @@ impl ProofVerifier {
             genesis,
             slot_proofs: (0..CACHED_SLOT_COUNT).map(|_| Mutex::default()).collect(),
             slot_proof_verified: Notify::new(),
-            absence_digest: Mutex::default(),
+            verified_absences: Mutex::default(),
             unconfirmed_hashes: None,
             attested_roots: Mutex::default(),
             synchronized_at: Default::default(),
@@ -219,7 +219,7 @@ impl ProofVerifier {
                     .is_err()
             });
         }
-        *self.absence_digest.lock() = None;
+        *self.verified_absences.lock() = None;
     }
 
     /// Returns the proofs of the configurations after number `after`. Keep them with saved receipts.
@@ -339,7 +339,7 @@ impl ProofVerifier {
             .is_none()
     }
 
-    /// Leaves `proof` verified. If one of the same results is cached, it replaces `proof`, whose
+    /// Leaves `proof` verified. If one with the same header and commitment is cached, it replaces `proof`, whose
     /// signatures are then neither checked nor kept. Each validator sends other signatures.
     /// Only a permanent proof replaces a cached one.
     pub(crate) fn accept_slot_proof(&self, proof: &mut Arc<SlotProof>) -> Result<()> {
@@ -347,6 +347,7 @@ impl ProofVerifier {
         match &*cached {
             Some(cached)
                 if cached.header == proof.header
+                    && cached.get_commitment() == proof.get_commitment()
                     && cached.get_outcomes_root() == proof.get_outcomes_root()
                     && (self.is_permanent(cached) || !self.is_permanent(proof)) =>
             {
@@ -431,11 +432,17 @@ impl EvidenceVerifier for ProofVerifier {
     }
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
-        let digest = Some(certificate.compute_digest(claim));
-        if *self.absence_digest.lock() != digest {
+        let attested = Some((
+            certificate.compute_digest(claim),
+            certificate.signatures.clone(),
+        ));
+        if *self.verified_absences.lock() != attested {
             self.get_history().verify_absence(claim, certificate)?;
-            *self.absence_digest.lock() = digest;
+            *self.verified_absences.lock() = attested;
         }
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

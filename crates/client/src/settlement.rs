@@ -109,13 +109,13 @@ impl Client {
                     "the account is another member's",
                 ));
             }
+            let verify = || pool.verifier.accept_slot_proof(&mut proof.slot_proof);
+            pool.verify_response(endpoint, verify).await?;
             proof
                 .verify_inclusion()
                 .map_err(RequestError::from_invalid)?;
             let slot = proof.slot_proof.header.slot;
             check_selection((slot, &proof.account.cycles), (min_slot, cycle))?;
-            let verify = || pool.verifier.accept_slot_proof(&mut proof.slot_proof);
-            pool.verify_response(endpoint, verify).await?;
             Ok(proof)
         };
         // No proof shows that an account is absent, so only every listed validator's 404 ends the read.
