@@ -3,6 +3,7 @@
 //! Both ends dial a link that they see as down, so a restarted validator never waits for its
 //! peers to detect the restart.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
@@ -299,21 +300,20 @@ impl Connector {
         self.insert_handshake(Handshake::new(stream, address, None, timeout))
     }
 
-    /// At the limit, closes the oldest accepted handshake of the address that has the most, so
-    /// that one host cannot displace the handshakes of others.
+    /// At the limit, closes the oldest accepted handshake of the addresses that have the most, so that
+    /// one host cannot displace the handshakes of others. A peer needs one for each lane, so that many
+    /// count as one: hosts with fewer would otherwise displace it first.
     fn evict_excess_handshake(&mut self) {
         if self.accepted_counts.values().sum::<usize>() < self.max_accepted_count {
             return;
         }
-        let busiest_ip = self
-            .accepted_counts
-            .iter()
-            .max_by_key(|(_, count)| **count)
-            .map(|(ip, _)| *ip);
-        let candidates = self.handshakes.iter().filter(|(_, handshake)| {
-            handshake.dialed_link.is_none() && Some(handshake.address.ip()) == busiest_ip
-        });
-        if let Some((key, _)) = candidates.min_by_key(|(_, handshake)| handshake.started_at) {
+        let accepted =
+            (self.handshakes.iter()).filter(|(_, handshake)| handshake.dialed_link.is_none());
+        let rank_handshake = |(_, handshake): &(usize, &Handshake)| {
+            let count = self.accepted_counts[&handshake.address.ip()];
+            (Reverse(count.max(Lane::ALL.len())), handshake.started_at)
+        };
+        if let Some((key, _)) = accepted.min_by_key(rank_handshake) {
             self.remove_handshake(key);
         }
     }

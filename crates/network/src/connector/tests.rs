@@ -100,3 +100,25 @@ fn the_accept_timeout_does_not_decay_while_a_link_is_down() {
         (connector.accept_timeout).update_duration(expired_at + Duration::from_secs(3600));
     assert_eq!(timeout, 2 * HANDSHAKE_TIMEOUT);
 }
+
+/// KB800. The addresses are only labels of sockets that never connect.
+#[test]
+fn a_peer_outlasts_older_handshakes_from_many_addresses() {
+    let (mut connector, address) = create_connector();
+    let accept_from = |connector: &mut Connector, host: usize| {
+        let socket = TcpStream::from_std(create_socket(address.ip(), None).unwrap().into());
+        let source = SocketAddr::from(([127, 1, 0, host as u8], 1));
+        (connector.insert_accepted_stream(TlsStream::new(socket, None), source)).unwrap();
+        source.ip()
+    };
+    let max_count = connector.max_accepted_count;
+    (1..=max_count).for_each(|host| _ = accept_from(&mut connector, host));
+    let [peer_ip, ..] = Lane::ALL.map(|_| accept_from(&mut connector, 0));
+    for host in max_count + 1..=2 * max_count - Lane::ALL.len() {
+        accept_from(&mut connector, host);
+    }
+    assert_eq!(
+        connector.accepted_counts.get(&peer_ip),
+        Some(&Lane::ALL.len())
+    );
+}
