@@ -246,6 +246,8 @@ fn largest_live_messages_fit_the_smallest_configuration() {
         },
         Message::AttestationRequest(Assertion::Absences(vec![claim; AbsenceClaim::MAX_COUNT])),
     ] {
+        let payload = borsh::to_vec(&message).unwrap();
+        assert!(message.get_lane().decode_message(&payload).is_ok());
         assert!(
             get_message_bytes(&message) <= max_bytes,
             "{}",

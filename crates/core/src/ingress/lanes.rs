@@ -5,11 +5,11 @@ use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use delmora_types::{Parameters, ValidatorIndex};
-use strum::EnumCount;
+use strum::VariantArray;
 
 use super::rejection::Rejection;
 use crate::fair_share::FairQueue;
-use crate::message::{Item, MAX_BATCH_BYTES};
+use crate::message::{Item, MAX_BATCH_BYTES, MessageKind};
 use crate::{Lane, Membership, Message};
 
 /// At most 16,000 signatures, or 2,000 small messages.
@@ -108,18 +108,20 @@ impl Lane {
 
     /// Decodes a payload that arrived on this lane.
     pub fn decode_message(self, payload: &[u8]) -> Result<Message, Rejection> {
-        if payload
-            .first()
-            .is_some_and(|tag| usize::from(*tag) >= Message::COUNT)
-        {
-            return Err(Rejection::UnknownType);
-        }
-        let message: Message =
-            borsh::from_slice(payload).map_err(|_| Rejection::Malformed("invalid encoding"))?;
-        if message.get_lane() != self {
+        const INVALID_ENCODING: Rejection = Rejection::Malformed("invalid encoding");
+        let tag = usize::from(*payload.first().ok_or(INVALID_ENCODING)?);
+        let kind = MessageKind::VARIANTS
+            .get(tag)
+            .ok_or(Rejection::UnknownType)?;
+        if kind.get_lane() != self {
             return Err(Rejection::Malformed("the message belongs to another lane"));
         }
-        Ok(message)
+        if payload.len() > kind.get_max_bytes().unwrap_or(usize::MAX) {
+            return Err(Rejection::Malformed(
+                "the message exceeds the limit of its type",
+            ));
+        }
+        borsh::from_slice(payload).map_err(|_| INVALID_ENCODING)
     }
 }
 

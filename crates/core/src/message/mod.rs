@@ -3,6 +3,7 @@
 mod agreement;
 mod data;
 mod key_list;
+mod limits;
 mod liveness;
 mod recovery;
 mod sync;
@@ -52,7 +53,6 @@ impl Lane {
     BorshSerialize,
     BorshDeserialize,
     strum::IntoStaticStr,
-    strum::EnumCount,
     strum::EnumDiscriminants,
 )]
 #[strum_discriminants(name(MessageKind), derive(strum::VariantArray))]
@@ -79,6 +79,7 @@ pub enum Message {
     /// Asks for data of one slot (R4). A peer that lacks it does not reply.
     Request {
         slot: Slot,
+        #[borsh(deserialize_with = "limits::read_items")]
         items: Vec<Item>,
     },
     /// The reply to [`Item::Manifest`].
@@ -117,7 +118,7 @@ pub enum Message {
     },
     Proofs(Vec<ConfigurationProof>),
     /// Asks the recipient to be the origin of the sender's key generation records (G4).
-    Records(Vec<GovernanceRecord>),
+    Records(#[borsh(deserialize_with = "limits::read_records")] Vec<GovernanceRecord>),
     /// The ingress substitutes it for an agreement message of a slot whose validators it does not know yet.
     Unverifiable(Slot),
     /// The highest protocol version of the sender's release, while a lower one is in force (G8).
@@ -130,18 +131,25 @@ pub enum Message {
     Liveness(Liveness),
 }
 
+impl MessageKind {
+    /// Returns the lane that carries such a message.
+    pub fn get_lane(self) -> Lane {
+        match self {
+            Self::SyncReply => Lane::Sync,
+            Self::BatchOffer
+            | Self::Batch
+            | Self::AttestationRequest
+            | Self::Proofs
+            | Self::Records => Lane::Batch,
+            _ => Lane::Consensus,
+        }
+    }
+}
+
 impl Message {
     /// Returns the lane that carries this message.
     pub fn get_lane(&self) -> Lane {
-        match self {
-            Self::SyncReply(_) => Lane::Sync,
-            Self::BatchOffer(_)
-            | Self::Batch(_)
-            | Self::AttestationRequest(_)
-            | Self::Proofs(_)
-            | Self::Records(_) => Lane::Batch,
-            _ => Lane::Consensus,
-        }
+        MessageKind::from(self).get_lane()
     }
 
     /// Returns the one of `limits` that applies to this message.

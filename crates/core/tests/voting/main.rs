@@ -3,6 +3,7 @@
 mod attestations;
 mod coin_views;
 mod conflicts;
+mod decoding;
 mod every_view;
 mod harness;
 mod ingress;

@@ -118,6 +118,9 @@ const SETTLEMENT_TAG: u8 = 4;
 const POST_DATED_TIMES_TAG: u8 = 5;
 const LEADERS_TAG: u8 = 6;
 const KEY_RETIREMENT_TAG: u8 = 7;
+/// The tags of a [`ValidatorAction`].
+const REVIEW_TAG: u8 = 2;
+const REVEAL_TAG: u8 = 3;
 
 impl BorshSerialize for GovernanceRecord {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -223,6 +226,30 @@ pub fn build_retirement_message(network_id: &Hash, member: MemberId) -> Vec<u8> 
 }
 
 impl GovernanceRecord {
+    /// Reads a [`Self::Validator`] record, and refuses another kind before decoding it. The operations
+    /// of a change can take 90 times the memory of their encoding.
+    pub fn read_validator_record<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            VALIDATOR_TAG => Self::deserialize_reader(&mut [VALIDATOR_TAG].chain(reader)),
+            tag => Err(Error::reject_field(
+                "record",
+                format!("tag {tag} is not that of a validator's action"),
+            )
+            .into()),
+        }
+    }
+
+    /// Returns whether `bytes` start as a [`ValidatorAction::Review`] or a [`ValidatorAction::Reveal`],
+    /// which can complete a key generation. It takes constant time.
+    pub fn is_review_or_reveal(bytes: &[u8]) -> bool {
+        matches!(bytes, [VALIDATOR_TAG, _, _, REVIEW_TAG | REVEAL_TAG, ..])
+    }
+
+    /// Returns whether `bytes` start as a [`Self::Change`]. It takes constant time.
+    pub fn is_change(bytes: &[u8]) -> bool {
+        matches!(bytes, [CHANGE_TAG | EXPIRING_CHANGE_TAG, ..])
+    }
+
     /// Returns the record by which the owner of `key` suspends itself.
     pub fn sign_suspension(network_id: &Hash, key: &MemberKey, change_count: u64) -> Self {
         let signature =
