@@ -194,8 +194,22 @@ impl Connection {
     }
 
     pub async fn post_binary(&self, path: &str, body: Bytes) -> Result<Bytes, RequestError> {
+        self.post_with_limit(path, body, MAX_RESPONSE_BYTES).await
+    }
+
+    /// Like [`Self::post_binary`], but a response over `max_bytes` is invalid.
+    pub async fn post_with_limit(
+        &self,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+    ) -> Result<Bytes, RequestError> {
         let request = self.build_request(Method::POST, path, BINARY_CONTENT_TYPE);
-        read_body(check_status(self.send_request(request, body).await?).await?).await
+        read_limited_body(
+            check_status(self.send_request(request, body).await?).await?,
+            max_bytes,
+        )
+        .await
     }
 
     /// Like [`Self::post_binary`], and returns the response's headers whatever its status.
@@ -388,6 +402,15 @@ fn find_cause(failure: &OnceLock<RequestError>, error: hyper::Error) -> RequestE
 }
 
 async fn read_body(body: Incoming) -> Result<Bytes, RequestError> {
-    let collected = Limited::new(body, MAX_RESPONSE_BYTES).collect().await;
-    Ok(collected.map_err(RequestError::from_transport)?.to_bytes())
+    read_limited_body(body, MAX_RESPONSE_BYTES).await
+}
+
+async fn read_limited_body(body: Incoming, max_bytes: usize) -> Result<Bytes, RequestError> {
+    match Limited::new(body, max_bytes).collect().await {
+        Ok(collected) => Ok(collected.to_bytes()),
+        Err(error) if error.is::<http_body_util::LengthLimitError>() => Err(
+            RequestError::from_invalid(format!("the response exceeds {max_bytes} bytes")),
+        ),
+        Err(error) => Err(RequestError::from_transport(error)),
+    }
 }

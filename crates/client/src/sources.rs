@@ -129,8 +129,19 @@ impl Sources {
     ) -> Result<(SourceIndex, T), Error> {
         let (pool, request) = (&self.0, &Bytes::from(request));
         let request_reply = async |endpoint: EndpointIndex| {
-            let request = pool.connections[endpoint].post_binary("/v1/sync", request.clone());
-            let reply = request.await?;
+            let reply = loop {
+                let history = pool.verifier.get_history();
+                let max_bytes = history.get_message_limits().max_sync_bytes;
+                let connection = &pool.connections[endpoint];
+                let result =
+                    (connection.post_with_limit("/v1/sync", request.clone(), max_bytes)).await;
+                // A later configuration can have a higher limit.
+                let number = history.get_latest().get_number();
+                match result {
+                    Err(error) if pool.explain_failure(endpoint, &error, number).await => {}
+                    result => break result?,
+                }
+            };
             (pool.verify_response(endpoint, || verify(&reply)).await?).ok_or(RequestError::Http {
                 status: StatusCode::SERVICE_UNAVAILABLE,
                 detail: "the source lacks the requested history".into(),

@@ -1,14 +1,14 @@
 //! A proxy of a validator's API that falsifies or withholds what an observer reads.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use delmora_core::Message;
 use delmora_core::message::{SyncPayload, SyncReply};
-use delmora_types::api::BlockStreamItem;
+use delmora_types::api::{BlockStreamItem, ConfigurationProofPage};
 use delmora_types::{ChainStep, FinalizedBlock, Hash, Signature, SignatureSet};
 use h2::RecvStream;
 use h2::server::SendResponse;
@@ -39,6 +39,9 @@ struct Shared {
     has_stalled_streams: AtomicBool,
     has_old_blocks: AtomicBool,
     is_truncating: AtomicBool,
+    is_withholding_proofs: AtomicBool,
+    max_signature_count: AtomicUsize,
+    padding_bytes: AtomicUsize,
     paths: Mutex<Vec<String>>,
 }
 
@@ -62,6 +65,9 @@ impl LyingSource {
             has_stalled_streams: AtomicBool::new(false),
             has_old_blocks: AtomicBool::new(true),
             is_truncating: AtomicBool::new(false),
+            is_withholding_proofs: AtomicBool::new(false),
+            max_signature_count: AtomicUsize::new(usize::MAX),
+            padding_bytes: AtomicUsize::new(0),
             paths: Mutex::default(),
         });
         let server = shared.clone();
@@ -90,6 +96,21 @@ impl LyingSource {
     /// From now on, a sync reply with key lists or blocks has a single slot.
     pub fn truncate_replies(&self) {
         self.shared.is_truncating.store(true, Relaxed);
+    }
+
+    /// From now on, every page of configuration proofs is empty.
+    pub fn withhold_proofs(&self) {
+        self.shared.is_withholding_proofs.store(true, Relaxed);
+    }
+
+    /// The certificate of a streamed or range-synced block keeps only its first `count` signatures.
+    pub fn set_max_signature_count(&self, count: usize) {
+        self.shared.max_signature_count.store(count, Relaxed);
+    }
+
+    /// From now on, this many zeros follow each sync reply.
+    pub fn pad_replies(&self, byte_count: usize) {
+        self.shared.padding_bytes.store(byte_count, Relaxed);
     }
 
     /// Block streams stay open and carry nothing from now on.
@@ -143,7 +164,15 @@ impl Shared {
         is_due
     }
 
+    fn truncate_signatures(&self, signatures: &mut SignatureSet) {
+        let kept = (signatures.iter()).take(self.max_signature_count.load(Relaxed));
+        *signatures = kept
+            .map(|(signer, signature)| (signer, *signature))
+            .collect();
+    }
+
     fn falsify_block(&self, block: &mut FinalizedBlock) {
+        self.truncate_signatures(&mut block.certificate.signatures);
         if block.link.slot.0.is_multiple_of(2) && self.should_tell(Lie::StreamedCertificate) {
             block.certificate.signatures = forge_signatures(&block.certificate.signatures);
         } else if self.should_tell(Lie::StreamedResults) {
@@ -168,6 +197,9 @@ impl Shared {
             SyncPayload::CertifiedBlocks(blocks) if self.should_tell(Lie::RangeCertificate) => {
                 let certificate = &mut blocks[0].certificate;
                 certificate.signatures = forge_signatures(&certificate.signatures);
+            }
+            SyncPayload::CertifiedBlocks(blocks) => {
+                self.truncate_signatures(&mut blocks[0].certificate.signatures)
             }
             SyncPayload::State(_, tip) if self.should_tell(Lie::State) => {
                 let old = tip.link.chain_hash;
@@ -195,6 +227,7 @@ impl Shared {
         if let Some((old, new)) = hashes {
             replace_hash(&mut bytes, old, new);
         }
+        bytes.resize(bytes.len() + self.padding_bytes.load(Relaxed), 0);
         bytes
     }
 
@@ -249,6 +282,11 @@ impl Shared {
         let bytes = read_body(&mut body).await?;
         let bytes = match path {
             "/v1/sync" => self.falsify_sync_reply(&bytes).await.into(),
+            "/v1/configuration/proofs" if self.is_withholding_proofs.load(Relaxed) => {
+                serde_json::to_vec(&ConfigurationProofPage::default())
+                    .unwrap()
+                    .into()
+            }
             "/v1/attestations" if self.should_tell(Lie::Attestations) => {
                 let signatures = forge_signatures(&borsh::from_slice(&bytes).unwrap());
                 borsh::to_vec(&signatures).unwrap().into()

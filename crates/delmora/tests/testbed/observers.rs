@@ -4,10 +4,17 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
-use delmora_client::{Client, ClientConfig, Endpoint, Error, Lookup, ProofVerifier, TlsConfig};
+use delmora_client::{
+    Client, ClientConfig, Endpoint, Error, Lookup, ProofVerifier, Sources, TlsConfig,
+};
+use delmora_core::message::{SyncContent, SyncRequest};
+use delmora_storage::ProofStore;
 use delmora_types::api::SubmitRequest;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, Parameters, Slot, Transfer, TransferBody, ValidatorIndex};
+use delmora_types::size_limits::MessageLimits;
+use delmora_types::{
+    MemberId, Parameters, SignatureSet, Slot, Transfer, TransferBody, ValidatorIndex,
+};
 use nix::sys::signal::Signal;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, SanType};
 use serde_json::Value;
@@ -388,6 +395,73 @@ fn an_observer_leaves_a_source_that_sends_history_slot_by_slot() {
     observer.wait_for_slot(1);
     observer.wait_for_text("/metrics", "delmora_index_missing_slots 0");
     assert!(sources[1].has_served("/v1/sync"));
+}
+
+/// KB851. Three signatures are a quorum of the genesis, and the set grows to five.
+#[test]
+fn an_observer_verifies_with_the_set_of_its_own_chain_although_its_source_withholds_the_proof() {
+    let (network, _validators, directory) = start_network();
+    let (path, validator, port) = (directory.path(), &network.hosts[0], find_free_ports());
+    let source = LyingSource::start(&validator.api_address, 0);
+    source.withhold_proofs();
+    source.set_max_signature_count(3);
+    let observer = create_observer(path, "first", &[&source.address], "");
+    let process = spawn_observer(&observer);
+    observer.wait_until_ready();
+
+    let [peer_address, api_address] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let entry = create_joining_validator(path, 4, &peer_address, &api_address);
+    let _joining = spawn_joining_validator(path, 4);
+    let operations = format!("--add-validator {entry}");
+    run_successfully(path, &approve_change(path, "grow", &operations, 0..3));
+    let slot = validator.fetch_metric("delmora_finalized_slot") + 20;
+    validator.wait_for_slot(slot);
+    source.set_max_signature_count(usize::MAX);
+    observer.wait_for_slot(slot);
+    assert_archive_is_complete(&network, &observer, process);
+
+    // Release 0.5.0 built later proofs from such certificates, and then never started again.
+    let open_store = || ProofStore::open(&observer.directory.join("data")).unwrap();
+    let mut invalid = open_store().list_proofs(0, 1).remove(0);
+    invalid.certificate.signatures = SignatureSet::default();
+    fs::remove_dir_all(observer.directory.join("data/configurations")).unwrap();
+    open_store().store_proof(1, &invalid).unwrap();
+    let source = format!("http://{}", source.address);
+    let config_path = observer.directory.join("observer.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    let honest_source = format!("http://{}", validator.api_address);
+    fs::write(config_path, config.replace(&source, &honest_source)).unwrap();
+    let _process = spawn_observer(&observer);
+    wait_until("the invalid proof is replaced", || {
+        let stored = open_store().list_proofs(0, 1).pop()?;
+        (stored.certificate.signatures.len() >= 3).then_some(())
+    });
+}
+
+/// KB853.
+#[test]
+fn a_sync_reply_over_the_limit_of_a_peer_message_is_not_read() {
+    let (network, _validators, _directory) = start_network();
+    let (genesis, validator) = (&network.keys.genesis, &network.hosts[0]);
+    let max_bytes = MessageLimits::from_configuration(genesis).max_sync_bytes;
+    let source = LyingSource::start(&validator.api_address, 0);
+    source.pad_replies(max_bytes);
+    validator.wait_for_slot(1);
+    let runtime = Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let urls = [&source.address, &validator.api_address].map(|address| format!("http://{address}"));
+    let sources = Sources::new(&urls, None, Arc::new(ProofVerifier::new(genesis.clone()))).unwrap();
+    let request = SyncRequest {
+        id: 0,
+        content: SyncContent::ChainHash,
+        last: Slot(1),
+        slot_count: 1,
+    };
+    let reply = sources.fetch_sync_reply(borsh::to_vec(&request).unwrap(), |bytes| {
+        Ok(Some(bytes.len()))
+    });
+    assert!(runtime.block_on(reply).unwrap().1 < max_bytes);
+    assert!(source.has_served("/v1/sync"));
 }
 
 fn start_version_3_network(window_ms: u64) -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {

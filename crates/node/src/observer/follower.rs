@@ -23,12 +23,16 @@ use crate::log_throttle::LogThrottle;
 /// Blocks that the ledger may have been handed and not yet executed.
 const MAX_UNEXECUTED_SLOTS: u64 = 4;
 
-pub(super) async fn follow_chain(state: Arc<ObserverState>, ledger: Sender<LedgerTask>) {
-    let proofs = state.node.reader.list_configuration_proofs(0, usize::MAX);
+/// The ledger has `proof_count` valid configuration proofs.
+pub(super) async fn follow_chain(
+    state: Arc<ObserverState>,
+    ledger: Sender<LedgerTask>,
+    proof_count: u64,
+) {
     let mut delivery = Delivery {
         state: &state,
         ledger,
-        proof_count: proofs.len() as u64,
+        proof_count,
     };
     // G7: one honest source proves that an earlier set has ended.
     let mut throttle = LogThrottle::default();

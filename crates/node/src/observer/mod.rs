@@ -95,24 +95,28 @@ fn open_ledger(config: &ObserverConfig, genesis: &Genesis) -> Result<Ledger, Err
     Ok(Ledger::open(&directory, genesis, options)?)
 }
 
-/// Returns a verifier that continues from the stored configurations.
+/// Returns a verifier that continues from the stored configurations, as far as their proofs are valid.
 fn open_verifier(
     config: &ObserverConfig,
     genesis: &Genesis,
     reader: &LedgerReader,
 ) -> Result<ProofVerifier, Error> {
-    let reject_setting = |setting| {
-        move |error: delmora_types::Error| Error::Setting {
-            setting,
-            reason: error.to_string(),
-        }
-    };
     let verifier = ProofVerifier::new(genesis.clone());
-    (verifier.add_proofs(&reader.list_configuration_proofs(0, usize::MAX)))
-        .map_err(reject_setting("data_dir"))?;
+    let proofs = reader.list_configuration_proofs(0, usize::MAX);
+    if let Err(error) = proofs
+        .chunks(1)
+        .try_for_each(|proof| verifier.add_proofs(proof))
+    {
+        let number = verifier.get_configuration().get_number() + 1;
+        tracing::warn!(number, %error, "a stored configuration proof is invalid, and is fetched again");
+    }
     match config.trusted_configuration {
-        Some(trusted) => (verifier.with_trusted_configuration(trusted))
-            .map_err(reject_setting("trusted_configuration")),
+        Some(trusted) => {
+            (verifier.with_trusted_configuration(trusted)).map_err(|error| Error::Setting {
+                setting: "trusted_configuration",
+                reason: error.to_string(),
+            })
+        }
         None => Ok(verifier),
     }
 }
@@ -162,6 +166,7 @@ impl Observer {
         let genesis = Genesis::load(&config.genesis_file).map_err(Error::Genesis)?;
         let ledger = open_ledger(config, &genesis)?;
         let state = Arc::new(build_state(config, &genesis, ledger.get_reader())?);
+        let proof_count = state.verifier.get_configuration().get_number();
         let server = Server::bind(&config.api).await?;
         let runtime = (runtime::Builder::new_multi_thread().worker_threads(SOURCE_THREAD_COUNT))
             .thread_name("source")
@@ -188,7 +193,10 @@ impl Observer {
         })?;
 
         let (mut tasks, repair) = (JoinSet::new(), Arc::new(Mutex::new((repair, reports))));
-        tasks.spawn_on(follower::follow_chain(state.clone(), ledger), &handle);
+        tasks.spawn_on(
+            follower::follow_chain(state.clone(), ledger, proof_count),
+            &handle,
+        );
         tasks.spawn_on(
             monitor::monitor_sources(state.clone(), api.clone()),
             &handle,

@@ -82,6 +82,14 @@ impl ObserverState {
         }
     }
 
+    /// G6: gives the verifier the proofs that the ledger has built from its blocks, which sources can withhold.
+    fn add_own_proofs(&self) {
+        let number = self.verifier.get_configuration().get_number();
+        let proofs = self.node.reader.list_configuration_proofs(number, 1);
+        // The start has reported an invalid one, which a source replaces.
+        _ = self.verifier.add_proofs(&proofs);
+    }
+
     /// Takes the reports of the ledger and repair threads until both have exited. `restored` gets the
     /// gaps after each restoration.
     pub fn record_reports(
@@ -95,10 +103,13 @@ impl ObserverState {
         });
         for input in inputs {
             match input {
-                Input::Executed(finalized, _) => self.progress.send_modify(|progress| {
-                    progress.published_slot = finalized.link.slot;
-                    progress.timestamp_ms = finalized.block.get_header().timestamp_ms;
-                }),
+                Input::Executed(finalized, _) => {
+                    self.add_own_proofs();
+                    self.progress.send_modify(|progress| {
+                        progress.published_slot = finalized.link.slot;
+                        progress.timestamp_ms = finalized.block.get_header().timestamp_ms;
+                    })
+                }
                 Input::StateInstalled(state) => (self.progress)
                     .send_modify(|progress| progress.published_slot = state.get_link().slot),
                 // An error means that the observer is stopping.

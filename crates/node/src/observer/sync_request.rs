@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use delmora_client::{Error, ProofVerifier, SourceIndex};
-use delmora_core::Message;
 use delmora_core::message::{SyncPayload, SyncRequest};
+use delmora_core::{Lane, Message};
 use tokio::task::JoinSet;
 
 use super::state::ObserverState;
@@ -27,7 +27,7 @@ fn verify_reply(
     bytes: &[u8],
 ) -> delmora_types::Result<Option<(SyncPayload, u64)>> {
     let reject_reply = |reason: &str| delmora_types::Error::reject_field("sync reply", reason);
-    let payload = match borsh::from_slice(bytes) {
+    let payload = match Lane::Sync.decode_message(bytes) {
         Ok(Message::SyncReply(reply)) => reply.payload,
         Ok(_) => return Err(reject_reply("it is another message")),
         Err(error) => return Err(reject_reply(&error.to_string())),

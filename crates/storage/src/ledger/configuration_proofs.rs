@@ -97,12 +97,14 @@ impl ProofStore {
     }
 
     /// Durably stores the verified proof of configuration `number`, unless one with the same
-    /// configuration and amendment is stored. Returns whether it was missing, damaged, padded or of
-    /// another chain.
+    /// configuration and amendment and as many signatures is stored. Returns whether it was missing,
+    /// damaged, padded, short of a quorum or of another chain.
     pub fn store_proof(&self, number: u64, proof: &ConfigurationProof) -> Result<bool> {
         let get_hash = |proof: &ConfigurationProof| proof.commitment.summary.configuration_hash;
         let is_equivalent = |stored: &ConfigurationProof| {
-            get_hash(stored) == get_hash(proof) && stored.amendment == proof.amendment
+            get_hash(stored) == get_hash(proof)
+                && stored.amendment == proof.amendment
+                && stored.certificate.signatures.len() >= proof.certificate.signatures.len()
         };
         if self.proofs.read().get(&number).is_some_and(is_equivalent) {
             return Ok(false);

@@ -6,6 +6,7 @@ use super::{ConfigurationProof, ProvedConfiguration};
 use crate::api::EvidenceVerifier;
 use crate::attestation::{check_quorum, verify_attestations};
 use crate::error::ensure;
+use crate::size_limits::MessageLimits;
 use crate::{
     AbsenceCertificate, AbsenceClaim, Assertion, ChainProof, Configuration, CoverageCertificate,
     Error, ExecutionProof, FinalizedBlock, Genesis, GenesisVerifier, Hash, Parameters, Result,
@@ -46,6 +47,7 @@ pub struct ConfigurationHistory {
     /// `f + 1` signatures count in the sets from that of this configuration on. `None` is the latest.
     pinned_number: Option<u64>,
     highest_max_block_bytes: usize,
+    message_limits: MessageLimits,
 }
 
 impl ConfigurationHistory {
@@ -56,6 +58,7 @@ impl ConfigurationHistory {
             trusted: TrustedConfiguration::from(&**genesis),
             pinned_number: None,
             highest_max_block_bytes: genesis.get_parameters().max_block_bytes,
+            message_limits: MessageLimits::from_configuration(genesis),
         }
     }
 
@@ -80,6 +83,11 @@ impl ConfigurationHistory {
     /// The configuration with the highest number.
     pub fn get_latest(&self) -> &Configuration {
         self.get_verifier(Slot(u64::MAX)).get_configuration()
+    }
+
+    /// The highest limits on a peer message of any proved configuration.
+    pub fn get_message_limits(&self) -> MessageLimits {
+        self.message_limits
     }
 
     /// The genesis, unless [`Self::with_trusted`] named a later configuration.
@@ -122,6 +130,8 @@ impl ConfigurationHistory {
             .dedup_by_key(|verifier| verifier.get_configuration().get_coin_public_key());
         let max_block_bytes = configuration.get_parameters().max_block_bytes;
         self.highest_max_block_bytes = self.highest_max_block_bytes.max(max_block_bytes);
+        self.message_limits =
+            (self.message_limits).raise_to(MessageLimits::from_configuration(&configuration));
         self.verifiers.push(GenesisVerifier::new(&configuration));
         Ok(proof)
     }
