@@ -3,6 +3,7 @@
 //! Statuses only select what is sent. Success needs a proved configuration with the effect, and a
 //! proof that nothing which was executed before the call replaces that configuration.
 
+mod admissions;
 pub(crate) mod effect;
 mod proved_status;
 mod statuses;
@@ -22,6 +23,7 @@ use http::StatusCode;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use self::admissions::Admissions;
 pub use self::effect::Activation;
 use self::effect::{find_activations, is_proved, is_reflected, iter_configurations};
 use self::proved_status::POLL_INTERVAL;
@@ -136,10 +138,10 @@ impl Client {
                 approvals: approvals.clone(),
             })
         };
-        let mut refused_count = 0;
+        let mut admissions = Admissions::default();
         loop {
             let statuses = fetch_current_statuses(&self.pool).await?;
-            (self.post_records(&statuses, build_record, &mut refused_count)).await?;
+            (self.post_records(&statuses, build_record, &mut admissions)).await?;
             if !statuses.iter().all(|(_, status)| is_unused(status)) {
                 return Ok(());
             }
@@ -336,7 +338,7 @@ impl Client {
         build_record: impl Fn(u64) -> F,
     ) -> Result<Vec<Activation>, Error> {
         let submit_records = async {
-            let mut refused_count = 0;
+            let mut admissions = Admissions::default();
             loop {
                 let statuses = fetch_current_statuses(&self.pool).await?;
                 let lacks_effect = |status: &ChangeStatus| {
@@ -358,7 +360,7 @@ impl Client {
                     let record = records.get(&status.next_change_number);
                     record.filter(|_| lacks_effect(status)).cloned()
                 };
-                (self.post_records(&statuses, build_missing_record, &mut refused_count)).await?;
+                (self.post_records(&statuses, build_missing_record, &mut admissions)).await?;
                 sleep(POLL_INTERVAL).await;
             }
         };
@@ -401,12 +403,12 @@ impl Client {
     }
 
     /// Sends each validator of `statuses` the record that `build_record` returns for its status.
-    /// Fails once all of them have refused one in consecutive calls, which `refused_count` counts.
+    /// Fails once all of them have refused one in consecutive calls, which `admissions` counts.
     async fn post_records(
         &self,
         statuses: &[(EndpointIndex, ChangeStatus)],
         build_record: impl Fn(&ChangeStatus) -> Option<GovernanceRecord>,
-        refused_count: &mut u32,
+        admissions: &mut Admissions,
     ) -> Result<(), Error> {
         let timeout = self.pool.scale_timeout(REQUEST_TIMEOUT);
         let find_refusal = |(endpoint, status): &(EndpointIndex, ChangeStatus)| {
@@ -428,16 +430,7 @@ impl Client {
             }
         };
         let refusals = join_all(Vec::from_iter(statuses.iter().map(find_refusal))).await;
-        let Some(mut refusals) = refusals.into_iter().collect::<Option<Vec<_>>>() else {
-            *refused_count = 0;
-            return Ok(());
-        };
-        *refused_count += 1;
-        let required_count = self.count_required_polls(refusals.len());
-        match refusals.pop() {
-            Some(refusal) if *refused_count >= required_count => Err(refusal),
-            _ => Ok(()),
-        }
+        admissions.record_poll(refusals, self.count_required_polls(statuses.len()))
     }
 
     /// Returns in how many consecutive polls `validator_count` validators must refuse a record.

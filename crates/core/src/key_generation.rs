@@ -20,8 +20,8 @@ pub(crate) struct KeyGeneration {
 }
 
 /// Returns whether a quorum of the next set and its fault margin respond and can sign now. A review or
-/// a reveal can schedule that set together with reviews of any age, so neither is sent otherwise.
-fn is_next_quorum_active(context: &Context) -> bool {
+/// a reveal can schedule that set together with reviews of any age, so neither is sent, kept or proposed otherwise.
+pub(crate) fn is_next_quorum_active(context: &Context) -> bool {
     let Some(change) = context.chain.state.get_governance().get_validator_change() else {
         return false;
     };

@@ -180,6 +180,10 @@ impl Peers {
         self.peers[peer].supported_version = version;
     }
 
+    pub fn get_supported_version(&self, peer: ValidatorIndex) -> Option<u32> {
+        self.peers[peer].supported_version
+    }
+
     pub fn iter_supported_versions(&self) -> impl Iterator<Item = (ValidatorIndex, u32)> {
         (self.membership.iter_peers())
             .filter_map(|(peer, _)| Some((peer.index, self.peers[peer.index].supported_version?)))

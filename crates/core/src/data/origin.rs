@@ -7,13 +7,16 @@ mod sealing;
 use std::sync::Arc;
 
 use delmora_mempool::{Backlog, RestoredTransfers, Run};
+use delmora_types::governance::GovernanceRecord;
 use delmora_types::{Configuration, Slot, find_invalid};
 
 use super::credit::get_max_usage_bytes;
+use super::record_filter::find_switch_version;
 use super::records::Records;
 use super::relay_delays::RelayDelays;
 use super::seal_clock::SealClock;
 use crate::context::Context;
+use crate::key_generation::is_next_quorum_active;
 use crate::message::BatchOffer;
 use crate::outbox::Outbox;
 use crate::{Committee, Record};
@@ -133,6 +136,25 @@ impl Origin {
         }
         self.restored_through = (!runs.is_empty()).then_some(restored_through);
         runs
+    }
+
+    /// Stops offering the records that `is_stale` selects. Their senders repeat them while they apply.
+    fn withdraw_records(&mut self, is_stale: impl Fn(&[u8]) -> bool) {
+        for batch in self.records.remove_stale(is_stale) {
+            self.sealed.retain(|sealed| sealed.offer.batch != batch);
+        }
+    }
+
+    /// G8: withdraws each switch of the version, since the peer of a reset link may run another release.
+    pub fn withdraw_switches(&mut self) {
+        self.withdraw_records(|record| find_switch_version(record).is_some());
+    }
+
+    /// G4: withdraws the reviews and reveals unless a quorum of the next set can sign.
+    fn withdraw_stale_reviews(&mut self, context: &Context) {
+        self.withdraw_records(|record| {
+            GovernanceRecord::is_review_or_reveal(record) && !is_next_quorum_active(context)
+        });
     }
 
     pub fn get_pending_bytes(&self) -> usize {

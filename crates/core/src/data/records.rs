@@ -70,6 +70,13 @@ impl Records {
             .retain(|(_, batch)| !block.get_batches().contains(batch));
     }
 
+    /// Removes and returns the batches whose record `is_stale` selects.
+    pub(super) fn remove_stale(&mut self, is_stale: impl Fn(&[u8]) -> bool) -> Vec<Batch> {
+        let stale =
+            (self.pending).extract_if(.., |(_, batch)| batch.get_record().is_some_and(&is_stale));
+        stale.map(|(_, batch)| batch).collect()
+    }
+
     pub(super) fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
         self.pending.iter().map(|(_, batch)| batch)
     }

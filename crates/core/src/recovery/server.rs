@@ -39,6 +39,12 @@ impl Server {
         self.sent_batches.clear_peer(peer);
     }
 
+    /// Returns whether a reply to `peer` is worth building.
+    pub fn has_budget(&mut self, context: &Context, peer: ValidatorIndex) -> bool {
+        self.share.decay_usage(context.now.monotonic_ms);
+        self.share.get_usage_bytes(peer) < self.peer_bytes_per_second && self.share.has_budget(peer)
+    }
+
     /// Sends `reply` unless `peer` has used up its budget, or `reply` holds a batch that `peer` was
     /// just sent. Such a duplicate is charged too. A requester asks again.
     pub fn send_reply(
@@ -49,10 +55,7 @@ impl Server {
         reply: Message,
     ) {
         let now_ms = context.now.monotonic_ms;
-        self.share.decay_usage(now_ms);
-        if self.share.get_usage_bytes(peer) < self.peer_bytes_per_second
-            && self.share.has_budget(peer)
-        {
+        if self.has_budget(context, peer) {
             let byte_count = borsh::object_length(&reply).expect("counting bytes cannot fail");
             self.share
                 .charge_bytes(peer, byte_count + REPLY_OVERHEAD_BYTES);

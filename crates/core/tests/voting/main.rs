@@ -12,5 +12,6 @@ mod overload;
 mod peers;
 mod proofs;
 mod repeated_offers;
+mod stale_records;
 mod verification;
 mod window;

@@ -69,6 +69,25 @@ fn a_long_reply_is_verified_completely() {
     );
 }
 
+/// KB801.
+#[test]
+fn a_request_for_proofs_beyond_the_budget_copies_none() {
+    let mut voter = Harness::start_voter();
+    let peer = voter.quorum.0[0];
+    claim_proof(&mut voter, peer);
+    voter.deliver_message(
+        peer,
+        Message::Proofs(NETWORK.prove_key_changes(200).unwrap()),
+    );
+    while voter.replica.get_event_count(Event::RequestRefused) == 0 {
+        voter.deliver_message(peer, Message::ProofRequest { after: 0 });
+    }
+    let [with_proofs, without_proofs] = [0, 200].map(|after| {
+        measure(|| voter.deliver_message(peer, Message::ProofRequest { after })).bytes_total
+    });
+    assert_eq!(with_proofs, without_proofs);
+}
+
 /// KB691.
 #[test]
 fn a_start_keeps_few_member_lists_however_many_changes_there_were() {

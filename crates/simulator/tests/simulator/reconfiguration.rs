@@ -569,3 +569,39 @@ fn a_set_with_a_fault_margin_waits_until_its_successor_has_one() -> Verdict {
     assert_eq!(simulation.get_latest_validators(), (4..8).into());
     Ok(())
 }
+
+/// KB860. The joining validators first see a quorum of each other while `delay` keeps their reviews out of
+/// the chain, and they stop before it ends.
+#[test]
+fn delayed_reviews_do_not_schedule_a_set_that_has_stopped() -> Verdict {
+    for delay in [
+        Fault::Partition((1..4).into(), LinkEffect::Disconnect),
+        Fault::Pause((2..4).into()),
+    ] {
+        let mut simulation = start_network(Scenario::new(1, 4).with_changes(4), 2_000)?;
+        let split = simulation.start_fault(Fault::Link {
+            from: (4..6).into(),
+            to: (6..8).into(),
+            effect: LinkEffect::Disconnect,
+        })?;
+        simulation.plan_change(0, REPLACE_ALL);
+        simulation.run_for(15_000)?;
+        let change = simulation.get_governance().get_validator_change();
+        assert_eq!(change.unwrap().iter_dealers().count(), 4);
+
+        let delay = simulation.start_fault(delay)?;
+        simulation.run_for(10_000)?;
+        simulation.end_fault(split)?;
+        simulation.run_for(5_000)?;
+        simulation.start_fault(Fault::Crash((4..8).into(), Crash::Kill))?;
+        simulation.run_for(10_000)?;
+        simulation.end_fault(delay)?;
+        simulation.run_for(20_000)?;
+        assert_eq!(simulation.get_latest_validators(), (0..4).into());
+
+        simulation.end_all_faults()?;
+        simulation.require_planned_changes()?;
+        simulation.require_progress((4..8).into())?;
+    }
+    Ok(())
+}
