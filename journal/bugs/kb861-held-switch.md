@@ -4,11 +4,13 @@
 
 **Cause.** The validators' versions were checked only at admission, and the origin kept the record until a block held it. `submit` reported a later refusal as final.
 
-**Fix.** An origin withdraws a switch at any link reset, since that peer may now run another release. The sender repeats it, and admission checks again. A proposer skips a switch while a responsive validator does not report its version.
+**Fix.** An origin withdraws a switch at any link reset, since that peer may now run another release. The sender repeats it, and admission checks again. A proposer skips a switch while over `f` responsive validators do not report its version, which would halt the chain.
 It decodes at most one change of each origin for that, because a false one is costly (KB852). After any acceptance, a refusal says that the record may still come into force.
 
-**What remains.** A proposer cannot know the release of a validator that is down. A block that was proposed before a rollback can be decided after it.
+**What failed.** At first one such validator sufficed. Seed 51000683 with `--changes` showed that a Byzantine validator which never reports a version then holds back an admitted switch for ever. It is now a regression test.
 
-**Tests.** `a_link_reset_withdraws_a_switch_and_no_other_change`, `a_proposer_skips_only_the_switch_while_a_validator_reports_no_support` and `a_refusal_after_an_acceptance_says_that_the_record_may_take_effect`.
+**What remains.** A proposer cannot know the release of a validator that is down. If the pools already hold the switch, up to `f` validators that roll back do not stop it, and must be upgraded again. A block that was proposed before a rollback can be decided after it.
+
+**Tests.** `a_link_reset_withdraws_a_switch_and_no_other_change`, `a_proposer_skips_only_the_switch_while_validators_report_no_support` and `a_refusal_after_an_acceptance_says_that_the_record_may_take_effect`.
 
 **Cost.** A switch waits for the command's next poll after a reconnection.

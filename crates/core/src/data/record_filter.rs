@@ -34,21 +34,24 @@ pub(super) enum RecordVerdict {
 #[derive(Clone, Copy, Default)]
 pub(super) struct RecordFilter {
     is_next_quorum_inactive: bool,
-    /// The lowest version of a responsive validator, if that is below this release's. 0 if it reports none.
+    /// The lowest version that `f + 1` responsive validators do not exceed, if that is below this release's.
+    /// One that reports none counts as 0. With fewer, faulty ones could hold back an admitted switch.
     lowest_version: Option<u32>,
 }
 
 impl RecordFilter {
     pub fn new(context: &Context) -> Self {
         let (peers, committee) = (&context.peers, &context.committee);
-        let versions = (committee.iter_validators())
+        let mut versions: Vec<_> = (committee.iter_validators())
             .filter(|peer| *peer != context.own_index && peers.is_responsive(*peer))
-            .map(|peer| peers.get_supported_version(peer).unwrap_or(0));
+            .map(|peer| peers.get_supported_version(peer).unwrap_or(0))
+            .collect();
+        versions.sort_unstable();
         // Validators report no version once the highest one is in force.
         let is_old = |version| version < Configuration::MAX_PROTOCOL_VERSION;
         Self {
             is_next_quorum_inactive: !is_next_quorum_active(context),
-            lowest_version: (versions.min())
+            lowest_version: (versions.get(committee.get_max_faults()).copied())
                 .filter(|version| is_old(*version) && is_old(committee.get_protocol_version())),
         }
     }
@@ -81,7 +84,7 @@ mod tests {
 
     /// KB861.
     #[test]
-    fn a_proposer_skips_only_the_switch_while_a_validator_reports_no_support() {
+    fn a_proposer_skips_only_the_switch_while_validators_report_no_support() {
         let switch = Operation::SetProtocolVersion {
             protocol_version: 4,
             deduplication_window_ms: None,

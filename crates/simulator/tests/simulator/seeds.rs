@@ -154,3 +154,16 @@ fn mocks_of_joining_validators_run_with_real_cryptography() {
         []
     );
 }
+
+/// A Byzantine validator never reports its protocol version.
+#[test]
+fn a_faulty_validator_does_not_hold_back_an_admitted_switch() {
+    let options = SeedOptions {
+        changes: true,
+        ..SeedOptions::default()
+    };
+    assert_eq!(
+        run_campaign(51_000_683..51_000_684, 1, options).failures,
+        []
+    );
+}
