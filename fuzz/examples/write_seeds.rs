@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use borsh::BorshSerialize;
+use delmora_core::Message;
+use delmora_core::message::{SyncPayload, SyncReply};
 use delmora_fuzz::cluster::{Cluster, Step};
 use delmora_fuzz::fixtures::*;
 use delmora_fuzz::{PAYMENTS_SAMPLE, SAVED_FILE_NAMES, extract_sample, records};
@@ -11,6 +13,10 @@ use delmora_types::governance::{ConfigurationProof, GovernanceRecord, Operation}
 use delmora_types::settlement::{AgentAction, CapSetting, CycleSchedule};
 use delmora_types::*;
 use serde_json::{Value, json};
+
+fn write_cost_seed(message: &Message) {
+    write_seed("cost", &borsh::to_vec(&([0_u8; 5], message)).unwrap());
+}
 
 fn write_seed(target: &str, bytes: &[u8]) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -39,7 +45,10 @@ fn write_peer_seeds(has_leaders: bool) {
     for step in &cluster.recorded_steps {
         step.serialize(&mut input).unwrap();
         match step {
-            Step::Send { message, .. } => write_binary_seed(5, message),
+            Step::Send { message, .. } => {
+                write_binary_seed(5, message);
+                write_cost_seed(message);
+            }
             _ => write_seed("peer", &input),
         }
     }
@@ -173,6 +182,11 @@ fn write_record_seeds() {
         write_seed("records", &input);
         chain.run_step(step);
         write_binary_seed(8, chain.ledger.state.to_snapshot());
+        let payload = SyncPayload::State(
+            chain.ledger.state.to_snapshot(),
+            build_example_block().into(),
+        );
+        write_cost_seed(&Message::SyncReply(SyncReply { id: 0, payload }));
     }
     let state = &chain.ledger.state;
     assert_eq!(state.get_governance().get_change_count(), 3);
@@ -225,6 +239,7 @@ fn write_sample_seeds() {
 }
 
 fn main() {
+    write_cost_seed(&Message::Proofs(NETWORK.prove_key_changes(1).unwrap()));
     write_record_seeds();
     write_sample_seeds();
     write_version_4_seeds();
