@@ -136,6 +136,8 @@ pub struct Scenario {
     pub misbehaviors: Vec<(ValidatorIndex, Misbehavior)>,
     /// A ban closes the link. Otherwise a mock keeps attacking, as it can between two bans.
     pub enforces_bans: bool,
+    /// The members of the genesis, unless there is a `bank_load`.
+    pub member_count: usize,
     /// A link that has dropped messages resets, as real links do. Otherwise nobody learns of a drop.
     pub reports_dropped_messages: bool,
     /// Ed25519 and BLS instead of a keyed hash, and every message passes through its encoding.
@@ -271,6 +273,7 @@ impl Scenario {
             attack_start_ms: 0,
             protocol_version: 4,
             genesis_seed: 0,
+            member_count: DEFAULT_MEMBER_COUNT,
         }
     }
 
@@ -481,7 +484,7 @@ impl Scenario {
 
     pub(crate) fn get_member_count(&self) -> usize {
         self.bank_load
-            .map_or(DEFAULT_MEMBER_COUNT, |load| load.bank_count)
+            .map_or(self.member_count, |load| load.bank_count)
     }
 
     pub fn get_validators(&self) -> ValidatorSet {

@@ -1,5 +1,6 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
+mod parts;
 mod schedule;
 
 use std::borrow::Cow;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::parts::{PartialSnapshot, TotalsPart};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
 use crate::governance::{

@@ -77,7 +77,9 @@ pub use certificate::{
     build_checkpoint_message, build_commit_message, build_execution_message,
 };
 pub use chain::{ChainLink, ChainStep, ExecutionSummary, SlotCommitment, StepResult};
-pub use chain_state::{ChainSnapshot, ChainState, Decisions, ExecutedBlock};
+pub use chain_state::{
+    ChainSnapshot, ChainState, Decisions, ExecutedBlock, PartialSnapshot, TotalsPart,
+};
 pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
 pub use configuration::{Configuration, ConfigurationContents, validate_participants};
 pub use coverage::{CoverageCertificate, CoverageClaim};

@@ -1,7 +1,7 @@
 //! Upper bounds on the encodings that validators and clients receive.
 
 use crate::governance::revoked_keys::RevokedKeys;
-use crate::{Configuration, IndexUpdate, Parameters, PublicKey, Signature, Transfer};
+use crate::{Configuration, IndexUpdate, Parameters, PublicKey, Signature, TotalsPart, Transfer};
 
 /// A transfer in a bundle takes no more of a block than its body.
 const MIN_BODY_BYTES: usize = Transfer::MIN_BYTE_SIZE - size_of::<Signature>();
@@ -23,9 +23,12 @@ const MEMBER_BYTES: usize = 4 + 32 + 1 + 32;
 const HEAD_BYTES: usize = 4 + 8 + 8 + 32;
 /// A member's id, counts, flag and own limits.
 const IDENTITY_BYTES: usize = 4 + 8 + 8 + 1 + 17;
-/// A member's caps and totals: about 30 cycles in all currencies together, at usual amounts. The
-/// bound of [`crate::settlement`] is 30 times higher, and would enlarge every link's buffer as much.
+/// A member's caps and totals: about 30 cycles in all currencies together, at usual amounts. More
+/// travel as [`TotalsPart`]s.
 const ACCOUNT_BYTES: usize = 512;
+/// Two counts and two sums, each with its length.
+const MAX_TOTALS_BYTES: usize = 2 * (1 + 8) + 2 * (1 + 16);
+const _: () = assert!(TotalsPart::COLUMN_COUNT * MAX_TOTALS_BYTES <= ACCOUNT_BYTES);
 /// The links and leaders of 64 slots with 65 views each, the failed leaders and the preferred regions.
 const MAX_SCHEDULE_BYTES: usize = 32 << 10;
 /// A validator as a participant, with its review count, its last move, its round trip, the fixed fields of its

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{
     CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, IndexUpdate, Parameters, PermanentRecord,
-    Slot,
+    Slot, TotalsPart,
 };
 
 use super::KeyList;
@@ -23,6 +23,9 @@ pub enum SyncContent {
     ChainHash,
     /// Records of the permanent log (I6). The request holds their numbers in place of slots.
     PermanentRecords,
+    /// A part of the totals of the state after `last`. Release 0.5.0 bans a peer for it, so it goes
+    /// only to one that has sent a state without them.
+    Totals { part_index: u32 },
 }
 
 /// Asks for the content of `slot_count` finalized slots through `last`.
@@ -48,10 +51,11 @@ pub enum SyncPayload {
     CertifiedBlocks(Vec<CertifiedBlock>),
     FinalizedBlocks(Vec<FinalizedBlock>),
     KeyLists(Vec<KeyList>),
-    /// A state and the block that yielded it.
+    /// A state and the block that yielded it. A state that would exceed the message lacks its totals.
     State(ChainSnapshot, Box<FinalizedBlock>),
     ChainHash(Hash),
     PermanentRecords(Vec<PermanentRecord>),
+    Totals(TotalsPart),
 }
 
 impl SyncRequest {
@@ -112,6 +116,7 @@ impl SyncPayload {
             (SyncContent::KeyLists { .. }, Self::KeyLists(lists)) => lists.len(),
             (SyncContent::PermanentRecords, Self::PermanentRecords(records)) => records.len(),
             (SyncContent::State, Self::State(_, tip)) => usize::from(tip.link.slot >= request.last),
+            (SyncContent::Totals { .. }, Self::Totals(_)) => 1,
             _ => 0,
         };
         Some(count as u64).filter(|count| (1..=request.slot_count).contains(count))

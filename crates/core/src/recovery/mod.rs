@@ -23,4 +23,5 @@ pub use self::sync::{
     GapRules, GapVerifier, History, StateRefusal, build_sync_reply, get_anchored_state_slot,
     get_default_serving_rate, get_max_block_restoration_bytes, get_max_key_list_bytes,
     get_max_range_sync_bytes, get_max_replayed_lag, get_restoration_pause_ms, restore_state,
+    start_partial_snapshot,
 };

@@ -211,7 +211,9 @@ impl Replica {
                 request.last <= last_readable
                     && !matches!(
                         request.content,
-                        SyncContent::State | SyncContent::PermanentRecords
+                        SyncContent::State
+                            | SyncContent::Totals { .. }
+                            | SyncContent::PermanentRecords
                     )
             }
             _ => false,

@@ -4,14 +4,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use delmora_client::Error;
+use delmora_client::{Error, SourceIndex};
 use delmora_core::message::{SyncContent, SyncPayload, SyncRequest};
 use delmora_core::{
     StopReason, VerifiedState, get_anchored_state_slot, get_max_replayed_lag, restore_state,
+    start_partial_snapshot,
 };
 use delmora_persistence::LedgerTask;
 use delmora_types::{
-    CertifiedBlock, ChainLink, CommitCertificate, Configuration, FinalizedBlock, Slot,
+    CertifiedBlock, ChainLink, ChainSnapshot, CommitCertificate, Configuration, FinalizedBlock,
+    PartialSnapshot, Slot,
 };
 
 use super::range_sync::{RangeSync, is_behind};
@@ -246,8 +248,50 @@ async fn fetch_state(state: &ObserverState) -> Result<VerifiedState, Error> {
     if sources.fetch_chain_hash(slot).await? != tip.link.chain_hash {
         return Err(reject_state("the state is not on the chain"));
     }
+    let mut suppliers = vec![reply.source];
+    let snapshot = match snapshot.lacks_totals() {
+        false => snapshot.clone(),
+        true => {
+            let partial = start_partial_snapshot(genesis, snapshot, tip)
+                .map_err(|refusal| reject_state(&refusal.to_string()))?;
+            fetch_totals(state, partial, slot, &mut suppliers).await?
+        }
+    };
     let history = state.verifier.get_history();
     let signers = history.find_proved_signers(slot);
-    restore_state(genesis, &state.sync_config, snapshot, tip, signers)
-        .map_err(|refusal| reject_state(&refusal.to_string()))
+    restore_state(genesis, &state.sync_config, &snapshot, tip, signers).map_err(|refusal| {
+        let errors =
+            (suppliers.iter()).map(|source| sources.reject_source(*source, &refusal.to_string()));
+        errors
+            .reduce(|_, last| last)
+            .expect("a source has supplied the state")
+    })
+}
+
+/// Completes `partial`, the state after `slot`, and adds the source of each part to `suppliers`.
+async fn fetch_totals(
+    state: &ObserverState,
+    mut partial: PartialSnapshot,
+    slot: Slot,
+    suppliers: &mut Vec<SourceIndex>,
+) -> Result<ChainSnapshot, Error> {
+    while let Some(part_index) = partial.get_missing_index() {
+        let request = SyncRequest {
+            id: 0,
+            content: SyncContent::Totals { part_index },
+            last: slot,
+            slot_count: 1,
+        };
+        let reply = fetch_reply(state, request).await?;
+        let SyncPayload::Totals(part) = reply.payload else {
+            unreachable!("a payload matches its request");
+        };
+        suppliers.push(reply.source);
+        (partial.add_part(part)).map_err(|error| {
+            state
+                .history_sources
+                .reject_source(reply.source, &error.to_string())
+        })?;
+    }
+    Ok(partial.get_snapshot().clone())
 }

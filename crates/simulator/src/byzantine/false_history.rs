@@ -2,7 +2,10 @@
 
 use delmora_core::Message;
 use delmora_core::message::{KeyList, SyncPayload};
-use delmora_types::{ChainSnapshot, ChainStep, FinalizedBlock, Hash, IndexUpdate, Slot};
+use delmora_types::settlement::Totals;
+use delmora_types::{
+    ChainSnapshot, ChainStep, FinalizedBlock, Hash, IndexUpdate, Slot, TotalsPart,
+};
 use rand::Rng;
 
 use super::{Actor, Behavior};
@@ -42,6 +45,15 @@ fn replace_chain_hash(snapshot: &ChainSnapshot, old: Hash, new: Hash) -> ChainSn
     borsh::from_slice(&bytes).expect("any hash is well formed")
 }
 
+/// Gives the first member of the first column one more payment, and keeps the part's shape.
+fn forge_totals(part: &mut TotalsPart) {
+    let bytes = borsh::to_vec(part).expect("a part is encodable");
+    let mut columns: Vec<Vec<Totals>> = borsh::from_slice(&bytes).expect("a part is its columns");
+    columns[0][0].sent_count += 1;
+    let bytes = borsh::to_vec(&columns).expect("totals are encodable");
+    *part = borsh::from_slice(&bytes).expect("a part is its columns");
+}
+
 fn forge_key_list(list: &mut KeyList) {
     list.updates.pop();
     list.commitment.summary.index_hash = IndexUpdate::compute_list_hash(&list.updates, list.salt);
@@ -71,6 +83,8 @@ impl Behavior for FalseHistory {
                         .iter_mut()
                         .for_each(|record| record.updates[0].key.id[15] ^= 1)
                 }
+                // Its forgery is in the totals that follow.
+                SyncPayload::State(snapshot, _) if snapshot.lacks_totals() => {}
                 SyncPayload::State(snapshot, tip) => {
                     let mut replaced = tip.parent_chain_hash;
                     if !keeps_chain_hash {
@@ -80,6 +94,7 @@ impl Behavior for FalseHistory {
                     *snapshot = replace_chain_hash(snapshot, replaced, tip.link.chain_hash);
                     self.state_chain_hash = Some(tip.link.chain_hash);
                 }
+                SyncPayload::Totals(part) => forge_totals(part),
                 SyncPayload::ChainHash(chain_hash)
                     if self.state_chain_hash != Some(*chain_hash) =>
                 {

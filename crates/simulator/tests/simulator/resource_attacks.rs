@@ -1,9 +1,12 @@
 //! One Byzantine validator serves false proofs, states and certificates to a validator with an empty disk.
 
+use std::sync::Arc;
+
 use delmora_core::Event;
 use delmora_simulator::{
     DiskLoss, Fault, LinkEffect, Misbehavior, PlannedChange, Scenario, Simulation, Verdict,
 };
+use delmora_types::settlement::{CycleSchedule, InitialCap};
 use delmora_types::{MemberId, ValidatorIndex};
 
 use crate::support::{Steps, start_network};
@@ -32,9 +35,7 @@ fn start_attacked_network(
 }
 
 /// Wipes the laggard's disk. The attacker is its preferred source, and the first that it asks for proofs.
-/// Returns the number of sync replies that were rejected.
-fn restore_from_attacker(simulation: &mut Simulation) -> Verdict<u64> {
-    let rejected_count = simulation.get_event_count(Event::SyncReplyRejected);
+fn wipe_laggard(simulation: &mut Simulation) -> Verdict {
     let honest = simulation.get_all() - ATTACKER.into();
     simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
     simulation.start_fault(Fault::Link {
@@ -45,6 +46,13 @@ fn restore_from_attacker(simulation: &mut Simulation) -> Verdict<u64> {
             delay_ms: 100..=100,
         },
     })?;
+    Ok(())
+}
+
+/// Returns the number of sync replies that were rejected before the wiped laggard has recovered.
+fn restore_from_attacker(simulation: &mut Simulation) -> Verdict<u64> {
+    let rejected_count = simulation.get_event_count(Event::SyncReplyRejected);
+    wipe_laggard(simulation)?;
     simulation.wait_for_signing(LAGGARD.into(), 30_000)?;
     simulation.require_full_recovery()?;
     Ok(simulation.get_event_count(Event::SyncReplyRejected) - rejected_count)
@@ -85,4 +93,45 @@ fn repeated_offers_do_not_fill_the_queues_of_a_relay() -> Verdict {
     scenario.misbehaviors = vec![(ATTACKER, Misbehavior::RelayFlooder)];
     let mut simulation = start_network(scenario, 30_000)?;
     simulation.require_full_recovery()
+}
+
+/// KB524. The totals of 3,000 members in 16 currencies and 16 cycles exceed a peer message. The preferred
+/// source forges them.
+#[test]
+fn a_state_that_exceeds_a_message_is_synced_in_parts() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    (scenario.region_count, scenario.member_count) = (2, 3_000);
+    (
+        scenario.parameters.window,
+        scenario.parameters.max_block_bytes,
+    ) = (4, 10_000);
+    (scenario.uses_real_storage, scenario.local_budget_bytes) = (false, None);
+    (scenario.configs.iter_mut()).for_each(|config| config.max_replayed_slots = 0);
+    scenario.misbehaviors = vec![(ATTACKER, Misbehavior::FalseHistory)];
+    scenario.enforce_caps();
+    let settlement = Arc::make_mut(scenario.parameters.settlement.as_mut().unwrap());
+    settlement.terms.schedule = Some(CycleSchedule {
+        interval_ms: 1_000,
+        offset_ms: 0,
+    });
+    // The agent sets caps in EUR and USD.
+    let unused = (b'A'..b'O').map(|letter| format!("XX{}", char::from(letter)));
+    let build_cap = |currency: String| InitialCap {
+        currency: currency.parse().unwrap(),
+        cap_minor: 1,
+    };
+    (settlement.caps).extend(["USD".to_owned()].into_iter().chain(unused).map(build_cap));
+    let mut simulation = start_network(scenario, 30_000)?;
+    assert!(simulation.get_settlement().unwrap().get_cycles().len() >= 16);
+    // Range sync would otherwise replay this short chain first.
+    simulation.start_fault(Fault::SlowDisk {
+        validators: LAGGARD.into(),
+        delay_ms: 500,
+    })?;
+    wipe_laggard(&mut simulation)?;
+    simulation.run_until("a state is installed", 15_000, |simulation| {
+        simulation.get_event_count(Event::StateInstalled) == 1
+    })?;
+    assert!(simulation.get_event_count(Event::PeerBanned) > 0);
+    Ok(())
 }

@@ -28,6 +28,23 @@ pub(super) fn encode_parts(
     bytes
 }
 
+impl ChainSnapshot {
+    /// Requires that `commitment`, which is that of `slot`, covers all but the heads and the totals.
+    pub(super) fn check_schedule(&self, slot: Slot, commitment: &SlotCommitment) -> Result<()> {
+        let hashes = [
+            (self.identity.as_ref()).map(|identity| identity.compute_hash(self.salt_seed)),
+            (self.settlement.as_ref()).map(|settlement| settlement.compute_hash(self.salt_seed)),
+        ];
+        let schedule = encode_parts(slot, &self.links, &self.leaders, &self.governance, hashes);
+        ensure!(
+            Hash::compute(&[&schedule]) == commitment.summary.schedule_hash,
+            "snapshot",
+            "it does not have the schedule_hash of slot {slot}"
+        );
+        Ok(())
+    }
+}
+
 impl ChainState {
     /// Restores the state after the slot with `header` and `commitment`, which must be proved already.
     /// A false `snapshot` costs time and memory in proportion to its length: the configurations, which
@@ -38,23 +55,7 @@ impl ChainState {
         header: &Header,
         commitment: &SlotCommitment,
     ) -> Result<Self> {
-        let (slot, salt_seed) = (header.slot, snapshot.salt_seed);
-        let hashes = [
-            (snapshot.identity.as_ref()).map(|identity| identity.compute_hash(salt_seed)),
-            (snapshot.settlement.as_ref()).map(|settlement| settlement.compute_hash(salt_seed)),
-        ];
-        let schedule = encode_parts(
-            slot,
-            &snapshot.links,
-            &snapshot.leaders,
-            &snapshot.governance,
-            hashes,
-        );
-        ensure!(
-            Hash::compute(&[&schedule]) == commitment.summary.schedule_hash,
-            "snapshot",
-            "it does not have the schedule_hash of slot {slot}"
-        );
+        snapshot.check_schedule(header.slot, commitment)?;
         let state = Self::from_snapshot(genesis, snapshot.clone())?;
         state.check_commitment(header, commitment).map(|()| state)
     }

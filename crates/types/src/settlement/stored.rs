@@ -8,6 +8,7 @@ use super::account::Cycle;
 use super::book::Book;
 use super::record::{AgentAction, AgentRecord, CapSetting};
 use super::terms::{CycleSchedule, SettlementTerms};
+use super::totals::Totals;
 use super::{MAX_CLOSED_CYCLE_COUNT, MAX_CURRENCY_COUNT};
 use crate::error::ensure;
 use crate::{Hash, MemberId, Result, Signature, Slot, codec};
@@ -56,8 +57,17 @@ impl StoredSettlement {
         }
     }
 
+    /// Iterates over the columns of all members' totals, by currency and then by cycle.
+    pub(crate) fn iter_columns_mut(&mut self) -> impl Iterator<Item = &mut Arc<Vec<Totals>>> {
+        (self.books.iter_mut()).flat_map(|book| {
+            [&mut book.earlier_totals]
+                .into_iter()
+                .chain(&mut book.cycle_totals)
+        })
+    }
+
     /// Checks what indexing relies on. The chain hash proves the rest.
-    pub(super) fn validate_shape(&self, member_count: usize) -> Result<()> {
+    pub(crate) fn validate_shape(&self, member_count: usize) -> Result<()> {
         let is_complete = |book: &Book| {
             book.cycle_totals.len() == self.cycles.len()
                 && (book.cycle_totals.iter().chain([&book.earlier_totals]))

@@ -170,15 +170,17 @@ impl Download {
         self.pieces.pop_front();
     }
 
-    /// Fetches the first piece again, and all others that its sender supplied. Returns that sender.
-    pub fn reject_first_payload(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> ValidatorIndex {
-        let PieceState::Received { peer: sender, .. } = self.pieces[0].state else {
+    /// Returns who has supplied the first piece, which must have a payload.
+    pub fn get_first_sender(&self) -> ValidatorIndex {
+        let PieceState::Received { peer, .. } = self.pieces[0].state else {
             unreachable!("the first piece has a payload");
         };
+        peer
+    }
+
+    /// Fetches the first piece again, and all others that its sender supplied.
+    pub fn reject_first_payload(&mut self, context: &Context, outbox: &mut Outbox) {
+        let sender = self.get_first_sender();
         outbox.count_event(Event::SyncReplyRejected);
         (self.sources).record_failure(sender, Failure::FalseReply, context.now.monotonic_ms);
         for piece in &mut self.pieces {
@@ -186,7 +188,6 @@ impl Download {
                 piece.state = PieceState::Queued;
             }
         }
-        sender
     }
 
     /// Shortens a piece to its newest `slot_count` slots, and queues the rest behind it.

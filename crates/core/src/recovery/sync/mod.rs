@@ -11,6 +11,7 @@ mod reply;
 mod sources;
 mod state_confirmation;
 mod state_sync;
+mod totals_download;
 
 use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
 
@@ -27,6 +28,7 @@ pub use self::reply::{History, build_sync_reply, get_default_serving_rate};
 use self::state_sync::StateSync;
 pub use self::state_sync::{
     StateRefusal, get_anchored_state_slot, get_max_replayed_lag, restore_state,
+    start_partial_snapshot,
 };
 use crate::context::Context;
 use crate::data::BlockStore;
@@ -130,6 +132,12 @@ impl Synchronizer {
         peer: ValidatorIndex,
         reply: SyncReply,
     ) -> Vec<CertifiedBlock> {
+        if let Some(totals) = &mut self.state_sync.totals
+            && totals.has_request(peer, reply.id)
+        {
+            totals.handle_reply(reply);
+            return Vec::new();
+        }
         let (fills, confirmation) = (self.gaps.iter_fills(), &mut self.state_sync.confirmation);
         if let (Some(confirmation), SyncPayload::CertifiedBlocks(blocks)) =
             (confirmation.as_mut(), &reply.payload)

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use delmora_types::size_limits::MessageLimits;
 use delmora_types::{
-    CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord, Slot,
-    SlotCommitment,
+    CertifiedBlock, ChainSnapshot, ChainState, FinalizedBlock, Hash, Parameters, PermanentRecord,
+    Slot, SlotCommitment,
 };
 
 use crate::message::{KeyList, SyncContent, SyncPayload, SyncReply, SyncRequest};
@@ -95,6 +95,16 @@ pub fn build_sync_reply(
             read_items(request, parameters, read_record).map(SyncPayload::PermanentRecords)
         }
         SyncContent::State => read_state(request, history, parameters),
+        SyncContent::Totals { part_index } => (history.read_saved_state(request.last))
+            .filter(|state| state.get_link().slot == request.last)
+            .and_then(|state| {
+                state
+                    .to_snapshot()
+                    .take_totals()
+                    .into_iter()
+                    .nth(part_index as usize)
+            })
+            .map(SyncPayload::Totals),
         SyncContent::ChainHash => history
             .read_chain_hash(request.last)
             .map(SyncPayload::ChainHash),
@@ -105,7 +115,8 @@ pub fn build_sync_reply(
     }
 }
 
-/// Returns `None` while many scheduled amendments or a much larger next set make the state exceed
+/// A state that is too large is replaced by a saved one without its totals, which can be read again for
+/// each part. Returns `None` while many scheduled amendments or a much larger next set make even that exceed
 /// the limit of the configuration in force. The requester may know no later one.
 fn read_state(
     request: &SyncRequest,
@@ -116,10 +127,26 @@ fn read_state(
     // A request this far back is for a state that a certified header already anchors.
     let last_anchored =
         (latest.get_link().slot).saturating_sub(parameters.window + MAX_SAVED_STATE_INTERVAL);
-    let saved = (request.last <= last_anchored).then(|| history.read_saved_state(request.last));
-    let state = saved.flatten().unwrap_or(latest);
+    let read_saved_state = || history.read_saved_state(request.last);
+    let saved = (request.last <= last_anchored)
+        .then(read_saved_state)
+        .flatten();
+    let state = saved.as_ref().unwrap_or(&latest);
+    build_state_payload(history, state, state.to_snapshot()).or_else(|| {
+        let saved = saved.clone().or_else(read_saved_state)?;
+        let mut snapshot = saved.to_snapshot();
+        snapshot.take_totals();
+        build_state_payload(history, &saved, snapshot)
+    })
+}
+
+fn build_state_payload(
+    history: &impl History,
+    state: &ChainState,
+    snapshot: ChainSnapshot,
+) -> Option<SyncPayload> {
     let tip = history.read_block(state.get_link().slot)?;
-    let payload = SyncPayload::State(state.to_snapshot(), tip.into());
+    let payload = SyncPayload::State(snapshot, tip.into());
     let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail");
     let limits = MessageLimits::from_configuration(state.get_configuration());
     (REPLY_PREFIX_BYTES + byte_count <= limits.max_sync_bytes).then_some(payload)

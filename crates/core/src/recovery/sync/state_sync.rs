@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use delmora_types::{
-    ChainSnapshot, ChainState, Configuration, FinalizedBlock, Genesis, Parameters, Slot,
+    ChainSnapshot, ChainState, Configuration, FinalizedBlock, Genesis, Parameters, PartialSnapshot,
+    Slot,
 };
 
 use super::download::{Download, WindowLimits};
 use super::reply::MAX_SAVED_STATE_INTERVAL;
 use super::state_confirmation::StateConfirmation;
+use super::totals_download::TotalsDownload;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload};
 use crate::outbox::Outbox;
@@ -39,7 +41,7 @@ pub enum StateRefusal {
     #[error("the certificate of the state's block is not from a quorum of its slot")]
     FalseCertificate,
     /// An honest peer can cause it.
-    #[error("the state's slot has no commitment, or its validators are not known yet")]
+    #[error("the state's slot has no commitment, or its validators or totals are not known yet")]
     Unverifiable,
 }
 
@@ -72,10 +74,24 @@ pub fn restore_state(
     })
 }
 
+/// Like [`restore_state`], for a `snapshot` that lacks its totals. That function follows once they are added.
+pub fn start_partial_snapshot(
+    genesis: &Genesis,
+    snapshot: &ChainSnapshot,
+    tip: &FinalizedBlock,
+) -> Result<PartialSnapshot, StateRefusal> {
+    let commitment = tip.get_commitment().ok_or(StateRefusal::Unverifiable)?;
+    PartialSnapshot::new(genesis, snapshot.clone(), tip.link.slot, &commitment)
+        .map_err(|_| StateRefusal::FalseState)
+}
+
 pub(super) struct StateSync {
     pub download: Download,
     /// That of the received state.
     pub confirmation: Option<StateConfirmation>,
+    /// Those of the received state, once it is confirmed.
+    pub totals: Option<TotalsDownload>,
+    failed_totals_count: u32,
 }
 
 impl StateSync {
@@ -83,6 +99,8 @@ impl StateSync {
         Self {
             download: Download::new(seed, WindowLimits::from_piece_count(1)),
             confirmation: None,
+            totals: None,
+            failed_totals_count: 0,
         }
     }
 
@@ -113,7 +131,7 @@ impl StateSync {
             slot = anchored_slot;
         }
         if self.download.get_piece_count() == 0 {
-            self.confirmation = None;
+            (self.confirmation, self.totals) = (None, None);
             if is_needed {
                 self.download.add_range(slot, slot);
             }
@@ -125,29 +143,61 @@ impl StateSync {
     }
 
     fn verify_state(&mut self, context: &Context, outbox: &mut Outbox) -> Option<VerifiedState> {
-        let id = self.download.create_request_id();
-        let SyncPayload::State(snapshot, tip) = self.download.get_first_payload()? else {
-            unreachable!("a payload matches its request");
-        };
-        let confirmation = (self.confirmation)
-            .get_or_insert_with(|| StateConfirmation::new(context, id, tip.link));
-        let is_confirmed = confirmation.poll_result(context, outbox)?;
-        let signers = context.membership.find_signers(tip.link.slot);
-        let result = match is_confirmed {
-            true => restore_state(&context.genesis, &context.config, snapshot, tip, signers),
-            false => Err(StateRefusal::Unverifiable),
-        };
-        self.confirmation = None;
+        let result = self.poll_verification(context, outbox)?;
+        self.failed_totals_count += u32::from(self.totals.take().is_some() && result.is_err());
         let Err(refusal) = result else {
             self.download.accept_first_payload();
             return result.ok();
         };
-        let sender = self.download.reject_first_payload(context, outbox);
         // Release 0.5.0 can store and serve a false certificate, so only a false state is misbehavior.
         if refusal == StateRefusal::FalseState {
             let cause = Rejection::Malformed("state does not match its block's commitment");
-            outbox.ban_peer(sender, cause, context.now.monotonic_ms);
+            outbox.ban_peer(
+                self.download.get_first_sender(),
+                cause,
+                context.now.monotonic_ms,
+            );
         }
+        self.download.reject_first_payload(context, outbox);
         None
+    }
+
+    /// Confirms the received state's chain hash, fetches any totals that it lacks, and restores it.
+    fn poll_verification(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Result<VerifiedState, StateRefusal>> {
+        let id = self.download.create_request_id();
+        let SyncPayload::State(snapshot, tip) = self.download.get_first_payload()? else {
+            unreachable!("a payload matches its request");
+        };
+        let (genesis, slot) = (&context.genesis, tip.link.slot);
+        let signers = context.membership.find_signers(slot);
+        let restore = |snapshot| restore_state(genesis, &context.config, snapshot, tip, signers);
+        if self.totals.is_none() {
+            let confirmation = (self.confirmation)
+                .get_or_insert_with(|| StateConfirmation::new(context, id, tip.link));
+            let is_confirmed = confirmation.poll_result(context, outbox)?;
+            self.confirmation = None;
+            let partial = match is_confirmed {
+                false => return Some(Err(StateRefusal::Unverifiable)),
+                true if !snapshot.lacks_totals() => return Some(restore(snapshot)),
+                true => start_partial_snapshot(genesis, snapshot, tip),
+            };
+            let sender = self.download.get_first_sender();
+            self.totals = match partial {
+                Ok(partial) => Some(TotalsDownload::new(
+                    partial,
+                    sender,
+                    slot,
+                    self.failed_totals_count,
+                )),
+                Err(refusal) => return Some(Err(refusal)),
+            };
+        }
+        let totals = self.totals.as_mut()?;
+        let result = totals.poll_result(context, outbox, id)?;
+        Some(result.and_then(|()| restore(totals.partial.get_snapshot())))
     }
 }
