@@ -399,3 +399,19 @@ fn a_path_proves_one_account_and_shows_no_change_of_another() {
             .all(|(old, new)| old != new)
     );
 }
+
+/// KB692. The attacker's copy of the chain sets the guessed cap with a record of its own.
+#[test]
+#[should_panic = "statements_root confirms the guessed cap"]
+fn no_commitment_confirms_a_guess_of_a_cap_that_precedes_all_transfers() {
+    let [actual, guessed] = [0, 1].map(|offset_ms| {
+        let mut chain = CappedChain::new(0);
+        let mut record = chain.build_record(build_cap(Some(1), "EUR", 5_000));
+        record.expires_at_ms += offset_ms;
+        let batch = chain.sign_record(record).to_batch();
+        chain.chain.append_batches(vec![batch], 0);
+        assert_eq!(chain.get_account(1).currencies[0].cap_minor, 5_000);
+        chain.chain.ledger.state.get_statements().compute_root()
+    });
+    assert_ne!(actual, guessed, "statements_root confirms the guessed cap");
+}
