@@ -41,3 +41,7 @@ A late payment under an earlier date first confirmed the next date's row too, be
 `a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file`.
 
 **Limit.** If two dates of one reference are pending together and the later one wins, both commands confirm it, because a later attempt is a renewal. Nothing is paid twice. The tester's script for two dates in a halt shows it.
+
+## After 0.5.0
+
+Fixed: a renewal's deadline now shows its first date, and any other later use gives an open status. See [kb611-dates-guessed-from-deadlines.md](kb611-dates-guessed-from-deadlines.md).

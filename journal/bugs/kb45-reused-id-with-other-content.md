@@ -7,3 +7,15 @@ The content was compared before the date, and a conflict stops no file. `decide_
 Two related mistakes went with it. A row that a validator still holds is now `pending` in a blocked file, not `not_sent`. And any reused id used to give every `not_sent` row exit status 1; since KB118 that is always 3.
 
 Test: `a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file`. The tester's script passes. Cost: none.
+
+## The regression in 0.5.0
+
+Release 0.5.0 withdrew the rule with its searches of history, and a model tester paid a file's other rows twice again.
+
+**Fix.** `submit` looks up every row before it sends any. If one is a `conflict`, the unused rows are `not_sent`, with exit status 3 as in 0.4.0. `paid_before_date` stops nothing, since its content is equal.
+The client's lookup before a submission could not serve: it asks one validator, samples one key in 250 of a large file, and takes 100,000 rows at a time. A `--batch-id` file has its marker instead.
+
+Two files that race under one id both pass the lookup. The loser then reports its other rows as `finalized`.
+
+Test: `a_reused_id_with_other_content_stops_its_file`, and the model in `chain_model.rs`. The tester's script passes.
+Cost: each new row is looked up at `f + 1` validators, or at all that are listed.

@@ -35,3 +35,19 @@ Both arguments assume that a command sends only its file's rows, under their pre
 
 **Fixed** by the marker of [the name](../batch-markers.md), which also states what remains for names from before the switch. The record and its tests are deleted.
 Tests: `an_unpaid_batch_refuses_its_edit_at_any_age_and_can_be_renewed_and_extended`, `only_one_of_the_files_that_race_under_a_name_is_paid`, `a_batch_can_be_repeated_reordered_and_extended_but_not_edited`.
+
+## Rows that were paid without a marker
+
+A file whose paid rows were all edited, or whose extension was, was recognized only within three windows of the switch.
+
+**Fix.** Before a new marker, the command reads the debtor's whole statement if that has at most 20,000 transfers, and refuses the file if a payment under its name is missing from it.
+
+**Open for longer statements.** The name enters an id only through a hash with the row's content, so nothing short of every debit shows it.
+
+| Option | Why not |
+|---|---|
+| Read the whole statement at any length | Every new name would cost the member's history: 31 MB for each 200,000 transfers, growing for ever |
+| Refuse each new name until the bank states that it is new | Every job would pass that option always, also for the edited file |
+
+Tests: `a_name_that_was_paid_without_a_marker_refuses_a_file_whose_rows_are_all_edited`. `a_long_statement_reveals_a_name_that_was_paid_without_a_marker` is expected to fail.
+Cost: a new name or an extension needs a validator that serves statements, and reads up to 20,000 transfers.

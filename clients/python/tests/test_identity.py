@@ -76,7 +76,10 @@ def test_no_id_is_paid_again_after_the_deduplication_window(tmp_path):
 
         kept, *renewed = client.renew_transfers([paid[0], *unsent], new_expiry_ms, keys)
         assert kept.transfer == proofs[0][0]
-        assert all(isinstance(item, SignedTransfer) and item.expires_at_ms == new_expiry_ms for item in renewed)
+        assert all(isinstance(item, SignedTransfer) for item in renewed)
+        # The deadline of a permanent id shows its first attempt, in steps of 997 ms under this window.
+        offset_ms = (expiry_ms - new_expiry_ms) % 997
+        assert [item.expires_at_ms for item in renewed] == [new_expiry_ms + offset_ms, new_expiry_ms]
         assert renewed[0].id == unsent[0].id and renewed[1].id != unsent[1].id
         assert list_states(client.submit_transfers(renewed)) == [(Status.FINALIZED, True)] * 2
         for results in (client.renew_transfers(unsent, new_expiry_ms + 1, keys), client.check_transfers(unsent)):

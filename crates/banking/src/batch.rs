@@ -25,13 +25,16 @@ use crate::row_result::describe_content;
 use crate::statement::{StatementReader, list_unsigned_transfers};
 use crate::time::TimeMs;
 
+/// A new name is compared with a debtor's whole statement if that has at most this many transfers.
+const MAX_WHOLE_STATEMENT_COUNT: u64 = 20_000;
 const DRY_RUN_ADVICE: &str = "To pay the rest, run the file exactly as it was first submitted with --dry-run, and submit that output without --batch-id: it has the same ids, so no row is paid twice";
 
 /// What a run may do with the rows of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Permission {
     Sign,
-    /// The batch has no marker, and needs none, because the id of every row is used.
+    /// The batch has no marker, and needs none, because the id of every row is used. Only retries and
+    /// cancellations of refused rows can follow.
     LookUp,
 }
 
@@ -50,8 +53,16 @@ fn build_marker<'a>(rows: impl Iterator<Item = Cow<'a, Row>>) -> Marker {
 #[derive(Clone, Debug)]
 enum RowUse {
     Used(Slot),
+    /// A row can be cancelled by its id before its file has a marker, so that shows no payment.
+    Cancelled,
     Unused,
     Undecided(Box<str>),
+}
+
+impl RowUse {
+    fn is_id_used(&self) -> bool {
+        matches!(self, Self::Used(_) | Self::Cancelled)
+    }
 }
 
 pub(crate) struct Batch<'a> {
@@ -194,7 +205,7 @@ impl<'a> Batch<'a> {
         }
         let uses = self.look_up_uses().await?;
         let used_rows = (self.rows.iter_rows().zip(uses))
-            .filter_map(|(row, row_use)| matches!(row_use, RowUse::Used(_)).then_some(row));
+            .filter_map(|(row, row_use)| row_use.is_id_used().then_some(row));
         if build_marker(used_rows) == *marker {
             return Ok(true);
         }
@@ -206,6 +217,7 @@ impl<'a> Batch<'a> {
             let mut uses = vec![RowUse::Unused; self.rows.count_rows()];
             let record_use = |index: usize, result: PaymentResult| {
                 uses[index] = match result.applied {
+                    Some(_) if result.status == PaymentStatus::Cancelled => RowUse::Cancelled,
                     Some((_, finality)) => RowUse::Used(finality.slot),
                     None if result.status == PaymentStatus::Indeterminate => {
                         RowUse::Undecided(result.reason.into())
@@ -238,9 +250,7 @@ impl<'a> Batch<'a> {
 
     async fn is_every_id_used(&self) -> Result<bool> {
         let uses = self.look_up_uses().await?;
-        Ok(uses
-            .iter()
-            .all(|row_use| matches!(row_use, RowUse::Used(_))))
+        Ok(uses.iter().all(RowUse::is_id_used))
     }
 
     /// Checks a file without a marker against the payments that had none: those before protocol version 4,
@@ -263,8 +273,9 @@ impl<'a> Batch<'a> {
             return Ok(Some(Permission::LookUp));
         }
         self.require_decided_uses(uses)?;
+        let has_cancelled_row = (uses.iter()).any(|row_use| matches!(row_use, RowUse::Cancelled));
         let evidence = match (
-            self.find_omitted_payment(debtor, switch_slot).await?,
+            (self.find_omitted_payment(debtor, switch_slot, has_cancelled_row)).await?,
             paid_index,
         ) {
             (Some(description), _) => format!("{description}, which this file lacks"),
@@ -313,16 +324,16 @@ impl<'a> Batch<'a> {
         self.client.visit_lookups(&keys, check_lookup).await
     }
 
-    /// Describes a payment under this name that the file lacks, since the horizon of its first date,
-    /// if that precedes `switch_slot`. It reveals a file in which every paid row is edited.
+    /// Describes a payment under this name that the file lacks. It reveals a file in which every paid row is edited.
+    ///
+    /// It reads the debtor's whole statement if that is short. Otherwise it reads from the horizon of the file's
+    /// first date, if that precedes `switch_slot` or the file `has_cancelled_row`.
     async fn find_omitted_payment(
         &self,
         debtor: MemberId,
         switch_slot: Slot,
+        has_cancelled_row: bool,
     ) -> Result<Option<String>> {
-        if switch_slot <= Slot(1) {
-            return Ok(None);
-        }
         let configuration = self.client.get_configuration();
         let dates_ms = self
             .rows
@@ -332,14 +343,28 @@ impl<'a> Batch<'a> {
             compute_horizon_ms(date_ms, configuration.get_parameters())
         });
         let finalized_slot = self.client.get_finalized_slot().await?;
-        let first_slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
-            .max(configuration.get_last_version_1_slot().next());
-        if first_slot >= switch_slot {
-            return Ok(None);
+        let mut first_slot = None;
+        if switch_slot > Slot(1) || has_cancelled_row {
+            let slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
+                .max(configuration.get_last_version_1_slot().next());
+            if slot < switch_slot {
+                self.refuse_unnamed_payments(debtor, horizon_ms).await?;
+            }
+            first_slot = (slot < switch_slot || has_cancelled_row).then_some(slot);
         }
-        self.refuse_unnamed_payments(debtor, horizon_ms).await?;
+        let transfer_count = self
+            .client
+            .count_statement_transfers(debtor, finalized_slot);
+        match transfer_count.await? {
+            0 => return Ok(None),
+            1..=MAX_WHOLE_STATEMENT_COUNT => first_slot = Some(Slot(1)),
+            _ => {}
+        }
+        let Some(first_slot) = first_slot else {
+            return Ok(None);
+        };
         let range = Range {
-            from_slot: Some(first_slot),
+            from_slot: Some(first_slot.max(self.client.find_statement_start(debtor))),
             to_slot: Some(finalized_slot),
             ..Range::default()
         };

@@ -54,6 +54,8 @@ pub struct ComparisonCounts {
 pub struct Comparison<'a> {
     member: MemberId,
     includes_incoming: bool,
+    /// See [`delmora_client::ClientConfig::has_unique_ids`].
+    pub has_unique_ids: bool,
     /// A column that the file lacks is not compared.
     columns: Vec<Column>,
     /// A matched row is removed.
@@ -102,6 +104,7 @@ impl<'a> Comparison<'a> {
         Ok(Self {
             member,
             includes_incoming,
+            has_unique_ids: false,
             columns,
             rows: file.rows.iter().map(Some).collect(),
             indices_by_key,
@@ -117,22 +120,32 @@ impl<'a> Comparison<'a> {
     }
 
     /// Of several rows that `transfer` can have paid, it takes the one with its expiry, or else the first.
+    /// It also returns whether `transfer` can be a payment of another date instead.
     fn take_matching_row(
         &mut self,
         timestamp_ms: u64,
         transfer: TransferRef<'_>,
-    ) -> Option<&'a Row> {
-        let (index, _) = (iter_row_keys(transfer.get_key())
+    ) -> Option<(&'a Row, bool)> {
+        let classify_row = |index: &usize| {
+            let row = self.rows[*index]?;
+            let has_other_expiry =
+                row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms();
+            let verdict = row.classify_id_use(transfer, timestamp_ms, &self.parameters);
+            matches!(verdict, None | Some(Verdict::Finalized)).then_some((
+                verdict.is_none(),
+                has_other_expiry,
+                *index,
+            ))
+        };
+        let (is_ambiguous, _, index) = (iter_row_keys(transfer.get_key())
             .flat_map(|key| self.indices_by_key.get(&key))
             .flatten())
-        .filter_map(|index| Some((*index, self.rows[*index]?)))
-        .filter(|(_, row)| {
-            row.classify_id_use(transfer, timestamp_ms, &self.parameters) == Verdict::Finalized
-        })
-        .min_by_key(|(_, row)| {
-            row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
-        })?;
-        self.rows[index].take()
+        .filter_map(classify_row)
+        .min()?;
+        Some((
+            self.rows[index].take()?,
+            is_ambiguous && !self.has_unique_ids,
+        ))
     }
 
     pub(crate) fn add_transfer(
@@ -140,7 +153,7 @@ impl<'a> Comparison<'a> {
         (slot, timestamp_ms): (Slot, u64),
         transfer: TransferRef<'_>,
     ) -> Result<()> {
-        let Some(row) = self.take_matching_row(timestamp_ms, transfer) else {
+        let Some((row, is_ambiguous)) = self.take_matching_row(timestamp_ms, transfer) else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {
@@ -149,7 +162,17 @@ impl<'a> Comparison<'a> {
             }
             return Ok(());
         };
-        let mut is_different = false;
+        let mut is_different = is_ambiguous;
+        if is_ambiguous {
+            let column = Column::ExpiresAtMs;
+            let [file_value, ledger_value] =
+                [row.unsigned.as_ref(), transfer].map(|transfer| column.format_value(transfer));
+            self.write_difference(
+                ("different", Some(row), Some(slot)),
+                transfer,
+                [column.get_name(), &file_value, &ledger_value],
+            )?;
+        }
         if !row.unsigned.as_ref().is_same_payment(transfer) {
             for (column, file_value, ledger_value) in iter_differences(
                 self.columns.clone().into_iter(),

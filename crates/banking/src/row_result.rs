@@ -1,8 +1,8 @@
 //! The status of one row, and the wording of the client's result for it.
 
 use delmora_client::{LookupKey, Payment, PaymentResult, PaymentStatus};
-use delmora_types::api::Verdict;
-use delmora_types::{Parameters, Receipt, Slot, Transfer, TransferKey, TransferRef};
+use delmora_types::api::{Verdict, compute_implied_date_ms};
+use delmora_types::{Outcome, Parameters, Receipt, Slot, Transfer, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::amount::describe_amount;
@@ -42,7 +42,7 @@ pub enum RowStatus {
     Pending,
     /// The validators have no record of the id. That is no proof, and the row may still take effect.
     Unknown,
-    /// No validator can tell whether the transfer took effect.
+    /// No validator can tell whether the transfer took effect, or a receipt also fits another date's payment.
     Indeterminate,
     /// This run did not send the row. Another run may have.
     NotSent,
@@ -130,6 +130,13 @@ impl<'a> Subject<'a> {
         match self {
             Self::Row(row) => (row.line, &row.reference, row.get_key()),
             Self::Id(query) => (1, &query.reference, query.key.key),
+        }
+    }
+
+    fn get_date_ms(self) -> Option<u64> {
+        match self {
+            Self::Row(row) => row.date_ms,
+            Self::Id(query) => query.date_ms,
         }
     }
 
@@ -221,11 +228,9 @@ impl RowResult {
     }
 
     /// Converts the client's `result` for `subject`.
-    pub fn from_payment(
-        subject: Subject<'_>,
-        result: PaymentResult,
-        parameters: &Parameters,
-    ) -> Self {
+    pub fn from_payment(subject: Subject<'_>, result: PaymentResult, network: &Network) -> Self {
+        let configuration = network.get_configuration();
+        let parameters = configuration.get_parameters();
         let Some((transfer, finality)) = result.applied else {
             return convert_unused(subject, result, parameters);
         };
@@ -233,6 +238,9 @@ impl RowResult {
         let (mut status, mut reasons) = (RowStatus::from(result.status), Vec::new());
         match (subject, status) {
             (_, RowStatus::Cancelled) => {}
+            (_, RowStatus::Indeterminate) if is_refusal(applied, &finality.receipt) => {
+                return Self::new(status, result.reason);
+            }
             (_, RowStatus::LimitExceeded) => reasons.push(format!(
                 "{} is not paid, because it was over the debtor's net debit cap or its currency had no caps; {}",
                 describe_amount(applied.get_amount_minor().into(), applied.get_currency()),
@@ -247,17 +255,30 @@ impl RowResult {
                 // The row is from a CSV export, which escapes text.
                 if reasons.is_empty() {
                     status = match row.classify_id_use(applied, timestamp_ms, parameters) {
-                        Verdict::Finalized => RowStatus::Finalized,
-                        _ => RowStatus::PaidBeforeDate,
+                        Some(Verdict::Finalized) => RowStatus::Finalized,
+                        Some(_) => RowStatus::PaidBeforeDate,
+                        None => RowStatus::Indeterminate,
                     };
                 }
             }
             _ => {}
         }
+        // An expiry shows no date, because release 0.5.0 replaced one that was too far ahead.
+        if status == RowStatus::PaidBeforeDate && subject.get_date_ms().is_none() {
+            status = RowStatus::Indeterminate;
+        }
+        if status == RowStatus::Indeterminate && network.client_config.has_unique_ids {
+            status = RowStatus::Finalized;
+        }
         let time = TimeMs(timestamp_ms);
         match status {
             RowStatus::PaidBeforeDate => reasons.push(format!(
-                "its id was paid at {time}, under an earlier date or expiry, with expires_at_ms {}, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date, and keep its first expires_at_ms. Otherwise it is unpaid", applied.get_expires_at_ms()
+                "its id was paid at {time}, under an earlier date, with expires_at_ms {}, and an id is paid only once. If the row is that payment, it is paid: pass its first date as --date or --previous-date. Otherwise it is unpaid", applied.get_expires_at_ms()
+            )),
+            RowStatus::Indeterminate => reasons.push(format!(
+                "its id paid equal content at {time}, with the other expires_at_ms {}, which is the deadline of the date {}. If that was this row, it is paid: pass its first date and expires_at_ms, or --unique-ids if no id of the file names two payments. If it was another payment, this row is unpaid, and needs another id",
+                applied.get_expires_at_ms(),
+                TimeMs(compute_implied_date_ms(applied.get_expires_at_ms(), parameters))
             )),
             RowStatus::Finalized if applied.get_key() != subject.get_label().2 => reasons.push(format!(
                 "it was paid at {time} by its renewal or retry, which has the id {}",
@@ -274,6 +295,10 @@ impl RowResult {
                 .then_some((transfer, finality.receipt)),
         }
     }
+}
+
+fn is_refusal(applied: TransferRef<'_>, receipt: &Receipt) -> bool {
+    matches!(receipt.verify_use(applied), Ok(Outcome::LimitExceeded))
 }
 
 /// Converts a `result` that rests on no receipt.
@@ -311,6 +336,13 @@ fn convert_unused(
         _ => result.reason,
     };
     RowResult::new(result.status.into(), reason)
+}
+
+/// Returns whether `result` is a conflict in more than the escapes of a CSV export.
+pub(crate) fn is_conflict(row: &Row, result: &PaymentResult) -> bool {
+    result.status == PaymentStatus::Conflict
+        && (result.applied.iter())
+            .any(|(applied, _)| describe_differences(row, applied.as_ref()).is_some())
 }
 
 fn describe_differences(row: &Row, applied: TransferRef<'_>) -> Option<String> {

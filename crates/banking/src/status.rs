@@ -63,10 +63,8 @@ async fn look_up_subjects(
     // It verifies a proof, because the validators of another network would answer `unknown`.
     client.get_finalized_slot().await?;
     let write_result = |index: usize, result| {
-        let configuration = client.get_configuration();
         subjects.visit_subject(index, |subject| {
-            let mut result =
-                RowResult::from_payment(subject, result, configuration.get_parameters());
+            let mut result = RowResult::from_payment(subject, result, network);
             result.add_id_scope(subject, network);
             writer.write_result(subject, result)
         })

@@ -6,18 +6,20 @@ use std::collections::btree_map::Entry;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::{Error, MigrationProgress, PaymentResult, check_signing_key};
+use delmora_client::{
+    Client, Error, MigrationProgress, PaymentResult, PaymentStatus, check_signing_key,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, SigningKey};
 
 use crate::amount::Totals;
 use crate::batch::{Batch, Permission};
 use crate::error::{InvalidInput, OutcomeOpen};
-use crate::input::{Column, Rows};
+use crate::input::{Column, Row, Rows};
 use crate::network::Network;
 use crate::output::create_progress_bar;
 use crate::results::{ResultWriter, Summary};
-use crate::row_result::{IdQuery, RowResult, RowStatus, Subject, Subjects};
+use crate::row_result::{IdQuery, RowResult, RowStatus, Subject, Subjects, is_conflict};
 use crate::time::TimeMs;
 
 type SecretKeys = BTreeMap<MemberId, SigningKey>;
@@ -90,6 +92,7 @@ fn find_valid_key(network: &Network, member: MemberId) -> Result<&SigningKey> {
 }
 
 /// Submits `rows` and waits for their outcomes. `batch_id` is the name from which their ids derive, if any.
+/// If the id of any row has paid other content, no row is sent.
 ///
 /// An error is [`OutcomeOpen`] unless the input is invalid, since an earlier run may have sent a row.
 pub async fn submit_rows(
@@ -138,7 +141,7 @@ async fn send_rows(
     }
     let batch = batch_id.map(|name| (name, rows));
     let subjects = Subjects::Rows(rows, indexes);
-    send_subjects(network, operation, &subjects, batch, &keys, writer).await
+    send_subjects(network, operation, subjects, batch, &keys, writer).await
 }
 
 /// Cancels each of `rows` whose id is unused, and reports the others. See [`submit_rows`].
@@ -151,7 +154,7 @@ pub async fn cancel_rows(
     let keys = collect_secret_keys(network, rows)?;
     let subjects = Subjects::from_rows(rows);
     let batch = batch_id.map(|name| (name, rows));
-    send_subjects(network, Operation::Cancel, &subjects, batch, &keys, writer).await
+    send_subjects(network, Operation::Cancel, subjects, batch, &keys, writer).await
 }
 
 /// Cancels one id if it is unused, and otherwise describes the content that took effect.
@@ -165,7 +168,7 @@ pub async fn cancel_id(
     send_subjects(
         network,
         Operation::Cancel,
-        &Subjects::Id(query),
+        Subjects::Id(query),
         None,
         &keys,
         writer,
@@ -190,7 +193,7 @@ pub async fn migrate_member(network: &Network, member: MemberId) -> Result<()> {
 async fn send_subjects(
     network: &Network,
     operation: Operation,
-    subjects: &Subjects<'_>,
+    mut subjects: Subjects<'_>,
     batch: Option<(&str, &dyn Rows)>,
     keys: &SecretKeys,
     mut writer: ResultWriter,
@@ -218,44 +221,59 @@ async fn send_subjects(
                 .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?
         }
     };
-    let (has_failed, taken_count) = (Cell::new(false), Cell::new(0));
-    let payments = (subjects.iter_payments().take_while(|_| !has_failed.get()))
-        .inspect(|_| taken_count.update(|count| count + 1));
-    let write_result = |index: usize, result: PaymentResult| {
-        if matches!(
-            result.error,
-            Some(Error::Timeout { .. } | Error::Signing(_))
-        ) {
-            has_failed.set(true);
-        }
-        let (was_submitted, configuration) = (result.was_submitted, client.get_configuration());
-        subjects.visit_subject(index, |subject| {
-            let mut result =
-                RowResult::from_payment(subject, result, configuration.get_parameters());
+    let mut write_result =
+        |subject: Subject<'_>, result: PaymentResult, unsent_reason: Option<&str>| {
+            let was_submitted = result.was_submitted;
+            let mut result = RowResult::from_payment(subject, result, network);
             if operation == Operation::Cancel {
                 result.add_id_scope(subject, network);
             } else if result.status == RowStatus::Finalized
                 && (!was_submitted || result.slot <= Some(start_slot))
             {
                 result.status = RowStatus::AlreadyFinalized;
+            } else if let (RowStatus::Unknown, Some(reason)) = (result.status, unsent_reason) {
+                result = RowResult::new(RowStatus::NotSent, reason);
             }
             writer.write_result(subject, result)
+        };
+    // The marker of a batch has checked its rows, and a single row has no others to stop.
+    let is_checked = operation != Operation::Cancel && batch.is_none() && subjects.get_count() > 1;
+    let mut unsent_reason = None;
+    if is_checked && let Subjects::Rows(rows, indexes) = &mut subjects {
+        let write_used = |row: &Row, result| write_result(Subject::Row(row), result, None);
+        let conflict_line = remove_used_rows(&client, (*rows, indexes), operation, write_used)
+            .await
+            .with_context(OutcomeOpen::before_sending)?;
+        unsent_reason = conflict_line.map(|line| format!(
+            "this run sent no row, because the id of line {line} has paid other content. Correct or remove each row that is `conflict`, and keep the ids of the others"
+        ));
+    }
+    let (has_failed, taken_count) = (Cell::new(false), Cell::new(0));
+    let payments = (subjects.iter_payments().take_while(|_| !has_failed.get()))
+        .inspect(|_| taken_count.update(|count| count + 1));
+    let visit_result = |index: usize, result: PaymentResult| {
+        if matches!(
+            result.error,
+            Some(Error::Timeout { .. } | Error::Signing(_))
+        ) {
+            has_failed.set(true);
+        }
+        subjects.visit_subject(index, |subject| {
+            write_result(subject, result, unsent_reason.as_deref())
         })
     };
     let get_key = |member| &keys[&member];
-    match (permission, operation) {
-        (Permission::LookUp, _) => client.look_up_payments(payments, write_result).await,
-        (_, Operation::Submit) => {
-            client
-                .submit_payments(payments, get_key, write_result)
-                .await
+    match operation {
+        _ if unsent_reason.is_some() => client.look_up_payments(payments, visit_result).await,
+        Operation::Submit if permission == Permission::LookUp => {
+            client.look_up_payments(payments, visit_result).await
         }
-        (_, Operation::Retry) => (client.retry_payments(payments, get_key, write_result)).await,
-        (_, Operation::Cancel) => {
-            client
-                .cancel_payments(payments, get_key, write_result)
-                .await
+        Operation::Submit if is_checked => {
+            (client.submit_unused_payments(payments, get_key, visit_result)).await
         }
+        Operation::Submit => (client.submit_payments(payments, get_key, visit_result)).await,
+        Operation::Retry => (client.retry_payments(payments, get_key, visit_result)).await,
+        Operation::Cancel => (client.cancel_payments(payments, get_key, visit_result)).await,
     }
     .with_context(|| OutcomeOpen("the submission is incomplete".into()))?;
     for index in taken_count.get()..subjects.get_count() {
@@ -269,4 +287,37 @@ async fn send_subjects(
         Operation::Submit | Operation::Retry => RowStatus::is_finalized,
         Operation::Cancel => |status| status == RowStatus::Cancelled,
     })
+}
+
+/// Looks up the rows at `indexes`. It calls `visit` for each whose id is used, unless `operation` may retry it,
+/// and removes that from `indexes`. Returns the first line whose id has paid other content.
+async fn remove_used_rows(
+    client: &Client,
+    (rows, indexes): (&dyn Rows, &mut Vec<u32>),
+    operation: Operation,
+    mut visit: impl FnMut(&Row, PaymentResult) -> Result<()>,
+) -> Result<Option<u64>> {
+    let get_row = |position: usize| rows.get_row(indexes[position] as usize);
+    let (mut is_used, mut conflict_line) = (vec![false; indexes.len()], None::<u64>);
+    let visit_result = |position: usize, result: PaymentResult| {
+        let may_be_retried = operation == Operation::Retry
+            && matches!(
+                result.status,
+                PaymentStatus::LimitExceeded | PaymentStatus::Indeterminate
+            );
+        if result.applied.is_none() || may_be_retried {
+            return Ok(());
+        }
+        let row = get_row(position);
+        if is_conflict(&row, &result) {
+            conflict_line = Some(conflict_line.map_or(row.line, |line| line.min(row.line)));
+        }
+        is_used[position] = true;
+        visit(&row, result)
+    };
+    let payments = (0..indexes.len()).map(|position| get_row(position).to_payment());
+    client.look_up_payments(payments, visit_result).await?;
+    let mut is_used = is_used.into_iter();
+    indexes.retain(|_| is_used.next() == Some(false));
+    Ok(conflict_line)
 }

@@ -82,6 +82,9 @@ pub struct ClientConfig {
     /// States that the ids to cancel are those that were signed. Without it, nothing is cancelled for a member
     /// that [has a gateway](Configuration::has_gateway), whose ids can differ from the UETRs. Default: false.
     pub has_ledger_ids: bool,
+    /// States that no id names two payments, as a reference without its period does. A receipt that fits this
+    /// payment and an equal one of another date then gives `Finalized`, and not `Indeterminate`. Default: false.
+    pub has_unique_ids: bool,
 }
 
 impl ClientConfig {
@@ -97,6 +100,7 @@ impl ClientConfig {
             max_pending_bytes: 64_000_000,
             max_history_transfer_count: 2_000_000,
             has_ledger_ids: false,
+            has_unique_ids: false,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Verified lookups of transfers by key.
 
+pub(crate) mod confirmation;
 pub(crate) mod parts;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use self::confirmation::Confirmer;
 use self::parts::Parts;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
@@ -36,6 +38,7 @@ pub(crate) struct LookupContext {
     hung_endpoints: Mutex<Vec<EndpointIndex>>,
     /// The endpoints that have stated that they are at the tip.
     current_endpoints: Mutex<Vec<EndpointIndex>>,
+    confirmer: Confirmer,
 }
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
@@ -69,6 +72,14 @@ async fn ask_others(
         .filter(|&index| !lookups[index].is_complete())
         .collect();
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
+    let is_unknown = |lookup: &IdState| matches!(lookup, IdState::Unknown);
+    let mut has_unknown = Vec::from_iter(lookups.iter().map(is_unknown));
+    let mut merge_answers = |lookups: &mut [IdState], answers: Vec<IdState>| {
+        for (&index, answer) in open_indices.iter().zip(answers) {
+            has_unknown[index] |= is_unknown(&answer);
+            lookups[index].merge_state(answer);
+        }
+    };
     let answered_at = tokio::time::Instant::now();
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     let mut missing_count = max_faults;
@@ -89,12 +100,19 @@ async fn ask_others(
         .map(ask_endpoint)
         .collect();
     let (parameters, now_ms) = (pool.verifier.get_parameters(), get_unix_time_ms());
-    let is_provable = |key: &LookupKey| {
-        let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
+    let is_provable = |key: &LookupKey, lookup: &IdState| {
+        let deadline_ms = match lookup {
+            IdState::Used(_) => None,
+            // The absence of an attempt can stand in for that of the whole id.
+            IdState::Expired { .. } => {
+                (key.key).get_deadline_ms(0, parameters.get_deduplication_window_ms())
+            }
+            _ => AbsenceClaim::from(*key).get_deadline_ms(&parameters),
+        };
         deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms)
     };
     while (keys.iter().zip(&lookups)).any(|(key, lookup)| {
-        !lookup.is_complete() && (missing_count > 0 || !lookup.is_proved() && is_provable(key))
+        !lookup.is_complete() && (missing_count > 0 || is_provable(key, lookup))
     }) {
         if missing_count == 0 {
             requests.extend(alternatives.by_ref().map(ask_endpoint));
@@ -109,9 +127,7 @@ async fn ask_others(
             Ok(answers) => {
                 missing_count = missing_count.saturating_sub(1);
                 answering_endpoints.push(endpoint);
-                for (&index, answer) in open_indices.iter().zip(answers) {
-                    lookups[index].merge_state(answer);
-                }
+                merge_answers(&mut lookups, answers);
             }
             Err(error) => {
                 pool.record_failure(endpoint, &error);
@@ -176,12 +192,41 @@ async fn ask_others(
                 .hung_endpoints
                 .lock()
                 .retain(|other| *other != endpoint);
-            for (&index, answer) in open_indices.iter().zip(answers) {
-                lookups[index].merge_state(answer);
-            }
+            merge_answers(&mut lookups, answers);
         }
     }
+    drop((late_requests, repeated_requests));
+    let disputed_indices = (0..keys.len())
+        .filter(|&index| has_unknown[index] && matches!(lookups[index], IdState::Indeterminate(_)));
+    let disputed_indices = Vec::from_iter(disputed_indices);
+    resolve_disputes(pool, keys, &disputed_indices, &mut lookups, context).await;
     lookups
+}
+
+/// Asks again about the keys at `indices`, for which validators answered both `Indeterminate` and `Unknown`.
+/// The former is outranked by `f + 1` current validators, or by all other listed ones if those are at least two.
+async fn resolve_disputes(
+    pool: &Pool,
+    keys: &[LookupKey],
+    indices: &[usize],
+    lookups: &mut [IdState],
+    context: &LookupContext,
+) {
+    let other_count = pool.connections.len() - 1;
+    if indices.is_empty() || other_count < 2 {
+        return;
+    }
+    let keys = Vec::from_iter(indices.iter().map(|&index| keys[index]));
+    let required_count = pool.count_required_refusals().min(other_count);
+    let states = (context
+        .confirmer
+        .confirm_unused(pool, &keys, required_count))
+    .await;
+    for (&index, state) in indices.iter().zip(states) {
+        if !matches!(state, IdState::Indeterminate(_)) {
+            lookups[index] = state;
+        }
+    }
 }
 
 pub(crate) async fn request_results(

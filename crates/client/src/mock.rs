@@ -14,8 +14,9 @@ use std::sync::atomic::Ordering;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::governance::{Change, GovernanceRecord, Operation};
+use delmora_types::settlement::{InitialCap, InitialSettlement};
 use delmora_types::{
-    CertifiedBlock, FinalizedBlock, MemberId, Parameters, Slot, Transfer, ValidatorIndex,
+    CertifiedBlock, FinalizedBlock, MemberId, Parameters, SecretKey, Slot, Transfer, ValidatorIndex,
 };
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -57,6 +58,21 @@ impl MockNetwork {
             ..Parameters::new(get_unix_time_ms())
         };
         Self::start_with_parameters(validator_count, parameters, 0).await
+    }
+
+    /// Like [`Self::start_in_past`], with a net debit cap of `cap_minor` in EUR for each member.
+    pub async fn start_with_cap(validator_count: usize, cap_minor: u64, lag_ms: u64) -> Self {
+        let currency = "EUR".parse().expect("EUR is a currency");
+        let caps = vec![InitialCap {
+            currency,
+            cap_minor,
+        }];
+        let agent_key = SecretKey::from_seed([7; 32]).get_public_key();
+        let parameters = Parameters {
+            settlement: Some(InitialSettlement::new(agent_key, caps).into()),
+            ..Parameters::new(get_unix_time_ms() - lag_ms)
+        };
+        Self::start_with_parameters(validator_count, parameters, lag_ms).await
     }
 
     /// Like [`Self::start_in_past`], with `parameters` except for the slot interval and the window.
@@ -207,6 +223,11 @@ impl MockNetwork {
             import_allowance: None,
         };
         self.execute_change(vec![operation]).await;
+    }
+
+    /// Switches the net debit caps on or off.
+    pub async fn set_cap_enforcement(&self, is_enforced: bool) {
+        (self.execute_change(vec![Operation::SetCapEnforcement { is_enforced }])).await;
     }
 
     /// Sets how many ids `member` may import.

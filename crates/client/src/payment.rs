@@ -1,7 +1,9 @@
 //! What a caller asks about: keys and payments.
 
 use delmora_types::api::{IdUse, Verdict, compute_dated_deadline_ms};
-use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferBody, TransferKey, TransferRef};
+use delmora_types::{
+    AbsenceClaim, IdKind, Parameters, Transfer, TransferBody, TransferKey, TransferRef,
+};
 
 /// What to look up. It converts from a [`TransferKey`], a [`&TransferBody`](TransferBody) or a [`&Transfer`](Transfer).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,11 +68,11 @@ pub enum PaymentSubject {
 pub struct Payment {
     /// The id, and the content if it is known.
     pub subject: PaymentSubject,
-    /// The date of this attempt. By default it is the one that the deadline implies. Without either,
-    /// a use of the id at any time is this payment.
+    /// The date of this attempt. Without it, the deadline bounds the date. Without either, a use of the id
+    /// at any time is this payment.
     pub date_ms: Option<u64>,
-    /// The first date of a payment that this attempt renews. A use since then is this payment, and a
-    /// dated id whose range has ended is replaced by the id that is derived from it.
+    /// The first date of a payment that this attempt renews. The renewal's deadline shows that date, and
+    /// a dated id whose range has ended is replaced by the id that is derived from it.
     pub previous_date_ms: Option<u64>,
 }
 
@@ -120,21 +122,36 @@ impl Payment {
         }
     }
 
-    /// Returns the stated deadline, or else that of `date_ms`, whatever the id.
+    /// Returns the stated deadline, or else that of `date_ms`, whatever the id. That of a permanent id
+    /// moves by up to a few seconds where it would otherwise stand for another date.
     pub(crate) fn compute_deadline_ms(&self, parameters: &Parameters) -> Option<u64> {
-        (self.get_stated_key().expires_at_ms)
-            .filter(|time_ms| *time_ms > 0)
-            .or_else(|| Some(compute_dated_deadline_ms(self.date_ms?, parameters)))
+        let LookupKey { key, expires_at_ms } = self.get_stated_key();
+        let compute_dated_ms = |date_ms| compute_dated_deadline_ms(date_ms, parameters);
+        let dated_ms = self.date_ms.map(compute_dated_ms);
+        let deadline_ms = expires_at_ms.filter(|time_ms| *time_ms > 0).or(dated_ms)?;
+        let is_earlier_day = |date_ms| parameters.is_deadline_of_earlier_day(deadline_ms, date_ms);
+        Some(match self.previous_date_ms {
+            _ if key.get_kind() != IdKind::Permanent => deadline_ms,
+            Some(first_ms) if Some(deadline_ms) == dated_ms => {
+                parameters.compute_renewal_deadline_ms(deadline_ms, compute_dated_ms(first_ms))
+            }
+            _ => deadline_ms + u64::from(self.get_first_date_ms().is_some_and(is_earlier_day)),
+        })
+    }
+
+    fn get_first_date_ms(&self) -> Option<u64> {
+        self.previous_date_ms.into_iter().chain(self.date_ms).min()
     }
 
     /// Returns what `applied`, a transfer with this id in a block stamped `timestamp_ms`, means for this
     /// payment: `Finalized`, `Duplicate`, `Conflict` or `Cancelled`. Use it to compare a statement.
+    /// `None` means that it is this payment, or an equal one of another date.
     pub fn classify_use(
         &self,
         applied: TransferRef<'_>,
         timestamp_ms: u64,
         parameters: &Parameters,
-    ) -> delmora_types::Result<Verdict> {
+    ) -> delmora_types::Result<Option<Verdict>> {
         let query = self.build_query(self.get_key().id, self.compute_expiry_ms(parameters))?;
         Ok(query.classify_use(applied, timestamp_ms, parameters))
     }
@@ -163,20 +180,20 @@ impl Payment {
         Ok(Query {
             key: LookupKey { key, expires_at_ms },
             content,
-            first_date_ms: self.previous_date_ms.into_iter().chain(self.date_ms).min(),
+            first_date_ms: self.get_first_date_ms(),
             retried_key: None,
+            has_unique_id: false,
         })
     }
 
-    /// Like [`Self::build_query`], for the id of the retry with `number`.
+    /// Like [`Self::build_query`], for the id of one of its retries.
     pub(crate) fn build_retry_query(
         &self,
-        number: u8,
+        retry_id: [u8; 16],
         expires_at_ms: Option<u64>,
         parameters: &Parameters,
     ) -> delmora_types::Result<Query> {
         let key = self.get_key();
-        let retry_id = delmora_types::derive_retry_id(&key.id, number);
         Ok(Query {
             retried_key: Some(LookupKey {
                 key,
@@ -193,11 +210,13 @@ pub(crate) struct Query {
     pub key: LookupKey,
     /// Its signature is not read. `None` matches any content.
     pub content: Option<Transfer>,
-    /// `None` stands for the date that the deadline implies.
+    /// Without it, the deadline bounds the date.
     pub first_date_ms: Option<u64>,
     /// If `key` is a retry's, the payment's own key. A use is classified as one of that id, because a
     /// reference that recurs under a later date has the same retry ids.
     pub retried_key: Option<LookupKey>,
+    /// See [`crate::ClientConfig::has_unique_ids`].
+    pub has_unique_id: bool,
 }
 
 impl From<LookupKey> for Query {
@@ -207,6 +226,7 @@ impl From<LookupKey> for Query {
             content: None,
             first_date_ms: None,
             retried_key: None,
+            has_unique_id: false,
         }
     }
 }
@@ -221,27 +241,11 @@ impl From<&Transfer> for Query {
 }
 
 impl Query {
-    /// Returns the query about any attempt of this payment's renewal.
-    pub fn to_renewal(&self) -> Self {
-        let key = TransferKey {
-            id: delmora_types::derive_renewal_id(&self.key.key.id),
-            ..self.key.key
-        };
-        let content = self.content.as_ref().map(|content| {
-            let body = TransferBody {
-                id: key.id,
-                expires_at_ms: 0,
-                ..content.as_ref().to_body()
-            };
-            body.with_signature(delmora_types::Signature([0; 64]))
-                .expect("only the id and the deadline differ")
-        });
-        Self {
-            key: key.into(),
-            content,
-            first_date_ms: self.first_date_ms,
-            retried_key: None,
-        }
+    /// See [`IdUse::classify_payment`].
+    pub fn classify_id_use(&self, id_use: IdUse, parameters: &Parameters) -> Option<Verdict> {
+        let claim = self.retried_key.unwrap_or(self.key).into();
+        (id_use.classify_payment(claim, self.first_date_ms, parameters))
+            .or(self.has_unique_id.then_some(Verdict::Finalized))
     }
 
     pub fn classify_use(
@@ -249,14 +253,9 @@ impl Query {
         applied: TransferRef<'_>,
         timestamp_ms: u64,
         parameters: &Parameters,
-    ) -> Verdict {
-        let claim = self.retried_key.unwrap_or(self.key).into();
-        IdUse::new(
-            applied,
-            timestamp_ms,
-            self.content.as_ref().map(Transfer::as_ref),
-        )
-        .classify_payment(claim, self.first_date_ms, parameters)
+    ) -> Option<Verdict> {
+        let content = self.content.as_ref().map(Transfer::as_ref);
+        self.classify_id_use(IdUse::new(applied, timestamp_ms, content), parameters)
     }
 
     /// Returns the attempt's deadline, if it is known.

@@ -3,25 +3,44 @@
 use std::collections::BTreeSet;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, ToSigningKey, Transfer, TransferBody, TransferKey};
+use delmora_types::{
+    IdKind, MemberId, Parameters, Slot, ToSigningKey, Transfer, TransferBody, TransferKey,
+};
 
-use self::run::{Operation, Run};
+use self::chain::Operation;
+use self::run::Run;
+pub(crate) use self::walk::Walk;
+use crate::identity::{count_transfers, find_first_slot};
 use crate::signing::sign_without_blocking;
 use crate::{
     Client, Error, Finality, Lookup, LookupKey, MigrationProgress, Payment, PaymentResult,
     PaymentStatus,
 };
 
+mod chain;
 mod run;
+mod walk;
 
 /// The result of [`Client::renew_transfers`] for one body.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Renewal {
     /// It provably expired under its previous expiry. Submit this transfer. It has the derived id if the
-    /// body's id is dated and its range has ended.
+    /// body's id is dated and its range has ended. Keep the first id for every other call.
     Signed(Transfer),
     /// Nothing was signed, because of this result under the previous expiry.
     NotSigned(Lookup),
+}
+
+/// Returns the deadline with which a renewal of `body` until `expires_at_ms` is recognized as one.
+fn align_expiry_ms(body: &TransferBody, expires_at_ms: u64, parameters: &Parameters) -> u64 {
+    if LookupKey::from(body).key.get_kind() != IdKind::Permanent || expires_at_ms == 0 {
+        return expires_at_ms;
+    }
+    let deadline_ms = parameters.compute_renewal_deadline_ms(expires_at_ms, body.expires_at_ms);
+    match deadline_ms > get_unix_time_ms() + parameters.get_deduplication_window_ms() {
+        true => deadline_ms - parameters.get_renewal_step_ms(),
+        false => deadline_ms,
+    }
 }
 
 /// Returns a callback that stores each result at its index in `results`.
@@ -52,8 +71,22 @@ impl Client {
         run.process_payments(payments.into_iter()).await
     }
 
+    /// Like [`Self::submit_payments`] without its lookup, for payments that were just looked up.
+    pub async fn submit_unused_payments<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>>(
+        &self,
+        payments: impl IntoIterator<Item = Payment>,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
+        visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
+        let mut run = Run::new(self, Operation::Submit, get_secret_key, visit);
+        run.skips_lookup = true;
+        run.process_payments(payments.into_iter()).await
+    }
+
     /// Like [`Self::submit_payments`], and submits one retry of each payment that is refused as
     /// `LimitExceeded`. The retry's id follows from the proved refusals, so at most one is ever paid.
+    /// It needs the payment's first id: under that of a refused renewal or retry, the result is `Indeterminate`.
     pub async fn retry_payments<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>>(
         &self,
         payments: impl IntoIterator<Item = Payment>,
@@ -132,7 +165,8 @@ impl Client {
     /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired under
     /// the expiry that it has. Repeating the call never pays twice, whatever `expires_at_ms` is.
     ///
-    /// It first migrates each debtor that needs it, since a signed transfer cannot do that.
+    /// The deadline of a permanent id is up to 10 s later than `expires_at_ms`, so that the receipt shows
+    /// which attempt it renews. It first migrates each debtor that needs it, since a signed transfer cannot do that.
     pub async fn renew_transfers<'a, K: ToSigningKey + ?Sized + 'a>(
         &self,
         bodies: &[TransferBody],
@@ -163,7 +197,7 @@ impl Client {
             };
             Some(TransferBody {
                 id,
-                expires_at_ms,
+                expires_at_ms: align_expiry_ms(body, expires_at_ms, configuration.get_parameters()),
                 ..body.clone()
             })
         };
@@ -210,6 +244,20 @@ impl Client {
     ) -> Result<Option<(Transfer, Finality)>, Error> {
         let id_use = self.get_identity().look_up_markers(&[key]).await?.remove(0);
         Ok(id_use.map(|id_use| (id_use.transfer, *id_use.finality)))
+    }
+
+    /// Returns how many transfers the statement of `member` has through `last_slot`. It reads only that slot.
+    pub async fn count_statement_transfers(
+        &self,
+        member: MemberId,
+        last_slot: Slot,
+    ) -> Result<u64, Error> {
+        count_transfers(&self.history_pool, member, last_slot).await
+    }
+
+    /// Returns the first slot of the statement of `member`, as far as the proved configurations show it.
+    pub fn find_statement_start(&self, member: MemberId) -> Slot {
+        find_first_slot(&self.pool.verifier, member).unwrap_or(Slot(1))
     }
 
     /// Imports the ids that `member` used before protocol version 4, after which the ledger accepts its

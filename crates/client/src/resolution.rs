@@ -45,7 +45,7 @@ pub enum Resolution {
     /// The cancel marker in `applied_transfer` used the id. No attempt of this payment takes effect.
     Cancelled(Finality),
     /// The id was used by a payment over its debtor's net debit cap: this one, or `applied_transfer`.
-    /// Nothing with this id is ever paid.
+    /// Only an explicit retry can pay it.
     LimitExceeded(Finality),
     /// A quorum attests that its deadline passed before it took effect.
     Expired {
@@ -89,7 +89,7 @@ pub enum Lookup {
         finality: Box<Finality>,
     },
     /// The validators lack the history to tell whether it took effect. Or the id took effect before protocol
-    /// version 4, and nothing proves yet that this body never does.
+    /// version 4, and nothing proves yet that this body never does. See also [`PaymentStatus::Indeterminate`].
     Indeterminate {
         /// The cause.
         reason: String,
@@ -109,7 +109,8 @@ pub enum PaymentStatus {
     Conflict,
     /// A cancel marker used its id, or the id of its renewal.
     Cancelled,
-    /// It was over its debtor's net debit cap, and no retry is known. Only an explicit retry can pay it.
+    /// It was over its debtor's net debit cap, and `f + 1` current validators, or all that are listed, know
+    /// no retry. Only an explicit retry can pay it.
     LimitExceeded,
     /// Equal content took effect with its id before its first date, or under an earlier date. It is unpaid.
     PaidBeforeDate,
@@ -122,7 +123,8 @@ pub enum PaymentStatus {
     Pending,
     /// No validator that answered has a record, or a submission got no answer in time.
     Unknown,
-    /// The validators neither accept it nor prove its outcome.
+    /// The validators neither accept it nor prove its outcome. Or the body in [`PaymentResult::applied`]
+    /// does not decide it: a refusal whose retries are not known, or equal content that may be another date's.
     Indeterminate,
     /// See [`Error::OverQuota`].
     OverQuota,
@@ -225,7 +227,19 @@ impl From<Error> for PaymentResult {
 
 impl PaymentResult {
     /// `verdict` must be `LimitExceeded` or a result of `IdUse::classify_payment`.
-    pub(crate) fn from_use(verdict: Verdict, applied: (Transfer, Box<Finality>)) -> Self {
+    pub(crate) fn from_use(verdict: Option<Verdict>, applied: (Transfer, Box<Finality>)) -> Self {
+        let Some(verdict) = verdict else {
+            let reason = format!(
+                "its id paid equal content in slot {}, under the other deadline {}. If that was an attempt of this payment, it is paid: look it up with that deadline, or set has_unique_ids. If it was a payment of another date, this one is unpaid, and needs another id",
+                applied.1.slot,
+                applied.0.as_ref().get_expires_at_ms()
+            );
+            return Self {
+                reason,
+                applied: Some(applied),
+                ..PaymentStatus::Indeterminate.into()
+            };
+        };
         let status = match verdict {
             Verdict::Finalized => PaymentStatus::Finalized,
             Verdict::Duplicate => PaymentStatus::PaidBeforeDate,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
-use delmora_types::api::Status;
+use delmora_types::api::{Health, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainProof, Configuration, Slot};
 use futures_util::StreamExt;
@@ -52,12 +52,48 @@ async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, Reques
 /// Returns whether `status` shows that no validator has finalized much more. One that reaches `f`
 /// others knows that also in a halt, since the rest are no quorum. No clock enters.
 fn is_at_tip(status: &Status, configuration: &Configuration) -> bool {
-    let max_stall_ms = configuration.get_parameters().slot_interval_ms * (SLOT_TOLERANCE + 2);
     status.health.as_ref().is_some_and(|health| {
-        let silent_count = health.unresponsive.len();
         health.network_slot.saturating_sub(SLOT_TOLERANCE) <= status.finalized_slot
-            && (health.stall_ms <= max_stall_ms || silent_count < configuration.get_quorum())
+            && (!is_stalled(health, configuration)
+                || health.unresponsive.len() < configuration.get_quorum())
     })
+}
+
+fn is_stalled(health: &Health, configuration: &Configuration) -> bool {
+    health.stall_ms > configuration.get_parameters().slot_interval_ms * (SLOT_TOLERANCE + 2)
+}
+
+/// Waits until `endpoint` states that it has every slot that was final before the call. One that was cut off
+/// a moment ago still seems to be at the tip, so it must also finalize a further slot, or know of a halt.
+/// It has no timeout.
+pub(crate) async fn wait_until_current(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+) -> Result<(), RequestError> {
+    let (configuration, mut first_slot) = (pool.verifier.get_configuration(), None);
+    let slot_interval = Duration::from_millis(configuration.get_parameters().slot_interval_ms);
+    let proved_slot = pool.highest_tip.lock().slot;
+    loop {
+        let status = pool.connections[endpoint].get_status().await?;
+        let health = (status.health.as_ref())
+            .ok_or_else(|| RequestError::from_invalid("the status has no health"))?;
+        let known_slot = (health.network_slot.max(status.finalized_slot)).max(proved_slot);
+        let first_slot = *first_slot.get_or_insert(known_slot);
+        match (
+            is_at_tip(&status, &configuration),
+            is_stalled(health, &configuration),
+        ) {
+            (true, false) if status.finalized_slot > first_slot => return Ok(()),
+            (true, true) if status.finalized_slot >= first_slot => return Ok(()),
+            (_, true) => {
+                return Err(RequestError::Transport(format!(
+                    "it has finalized nothing since slot {}",
+                    status.finalized_slot
+                )));
+            }
+            (_, false) => sleep(slot_interval / 4).await,
+        }
+    }
 }
 
 /// Returns whether `endpoint` states that it is at the tip of the chain. It has no timeout.

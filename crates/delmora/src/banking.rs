@@ -135,6 +135,9 @@ struct InputArguments {
     /// States that references such as 000777 and 777 name the same payment.
     #[arg(long)]
     ignore_leading_zeros: bool,
+    /// States that no id names two payments, so that an equal payment under another deadline is the row's own.
+    #[arg(long)]
+    unique_ids: bool,
     /// Refuses the file unless it has this many transfer rows.
     #[arg(long, value_name = "N")]
     expected_rows: Option<usize>,
@@ -165,6 +168,8 @@ impl InputArguments {
             ignored_columns: self.ignore_column,
             ignores_leading_zeros: self.ignore_leading_zeros,
             is_lookup: true,
+            is_submission: false,
+            has_unique_ids: self.unique_ids,
             is_comparison: false,
             includes_incoming: false,
             previous_date_ms: None,

@@ -158,6 +158,14 @@ impl<'a> RowCollector<'a> {
             let stated_ms =
                 Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != previous_expiry_ms);
             body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);
+            if self.options.is_submission && stated_ms > Some(body.expires_at_ms) {
+                return Err(format!(
+                    "expires_at_ms: it is more than deduplication_window_ms = {} after the row's date, {}; lower it, or empty it for the deadline {}",
+                    parameters.get_deduplication_window_ms(),
+                    TimeMs(date_ms),
+                    TimeMs(body.expires_at_ms)
+                ));
+            }
         }
         let unsigned = body
             .with_signature(Signature([0; 64]))
@@ -217,7 +225,7 @@ impl<'a> RowCollector<'a> {
                 self.rows
                     .iter_rows()
                     .any(|row| row.previous_date_ms.is_some()),
-                "no row has --date or --previous-date {previous} in its date column; pass the date of the rows to renew as --previous-date"
+                "no row has --previous-date {previous} in its date column; keep the first date of the rows to renew in that column, and pass it as --previous-date"
             );
         }
         match (&self.options.batch_id, self.has_ids) {
@@ -386,13 +394,13 @@ impl<'a> RowCollector<'a> {
         let date_ms = date_ms.filter(|_| !is_received);
         let cell_ms = fields.parse_optional(Column::Date, parse_date)?;
         if let (Some(cell_ms), Some(date_ms)) = (cell_ms, date_ms)
-            && ![Some(date_ms), previous_date_ms].contains(&Some(cell_ms))
+            && previous_date_ms != Some(cell_ms)
         {
-            let (cell, date) = (TimeMs(cell_ms), TimeMs(date_ms));
-            // A run renews one date, and repeats the rows of the others.
-            if previous_date_ms.is_some() {
+            // A run renews one date, and repeats the rows of the others, also those of its own date.
+            if previous_date_ms.is_some() || cell_ms == date_ms {
                 return Ok((Some(cell_ms), None));
             }
+            let (cell, date) = (TimeMs(cell_ms), TimeMs(date_ms));
             return Err(format!(
                 "date: it is {cell}, but --date is {date}; omit --date, or pass --previous-date {cell} to give expired rows the new date"
             ));

@@ -26,6 +26,10 @@ pub struct InputOptions {
     pub ignores_leading_zeros: bool,
     /// Nothing is signed for the rows, so they may be an export and have any currency code.
     pub is_lookup: bool,
+    /// The rows are to be paid, so an `expires_at_ms` that their date does not allow is an error.
+    pub is_submission: bool,
+    /// See [`delmora_client::ClientConfig::has_unique_ids`].
+    pub has_unique_ids: bool,
     /// The rows are compared with a range, so there may be none, and an id may repeat under another expiry.
     pub is_comparison: bool,
     /// The rows of other debtors than `member` were received, so `date_ms` does not apply to them.

@@ -57,12 +57,13 @@ impl Row {
     }
 
     /// Iterates over the keys under which the row can be paid: its own, that of a dated id's renewal,
-    /// and one that stands for all its retries. Look a paid key up with [`iter_row_keys`].
+    /// and for each of them one that stands for all its retries. Look a paid key up with [`iter_row_keys`].
     pub(crate) fn iter_keys(&self) -> impl Iterator<Item = TransferKey> + use<> {
         let key = self.get_key();
         let renewal_id = (key.get_kind() == IdKind::Dated).then(|| derive_renewal_id(&key.id));
-        let derived_ids = renewal_id.into_iter().chain([derive_retry_id(&key.id, 0)]);
-        once(key).chain(derived_ids.map(move |id| TransferKey { id, ..key }))
+        (once(key.id).chain(renewal_id))
+            .flat_map(|id| [id, derive_retry_id(&id, 0)])
+            .map(move |id| TransferKey { id, ..key })
     }
 
     pub(crate) fn to_payment(&self) -> Payment {
@@ -78,15 +79,18 @@ impl Row {
     }
 
     /// Returns what a transfer with one of the row's keys means for it, whatever its content is.
+    /// `None` means that it is this row, or a payment of another date.
     pub(crate) fn classify_id_use(
         &self,
         applied: TransferRef<'_>,
         timestamp_ms: u64,
         parameters: &Parameters,
-    ) -> Verdict {
+    ) -> Option<Verdict> {
         let payment = self.build_payment(PaymentSubject::Key((&self.unsigned).into()));
         (payment.classify_use(applied, timestamp_ms, parameters))
             .expect("only a body can be malformed")
+            // See `RowResult::from_payment`.
+            .filter(|verdict| *verdict != Verdict::Duplicate || self.date_ms.is_some())
     }
 }
 

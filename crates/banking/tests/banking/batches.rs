@@ -212,9 +212,50 @@ async fn a_name_that_version_4_paid_without_a_marker_refuses_an_edit() {
     );
     assert_refused(
         fixture.submit_text(&format_batch(&[1, 3]), 0).await,
+        "which this file lacks",
+    );
+    assert_refused(
+        fixture.submit_text(&format_batch(&[1, 2, 3]), 0).await,
         "line 2 is paid",
     );
     assert_eq!(fixture.list_paid_amounts().await, [1, 2]);
+}
+
+/// KB6.
+#[tokio::test]
+async fn a_name_that_was_paid_without_a_marker_refuses_a_file_whose_rows_are_all_edited() {
+    let fixture = Fixture::start_with_payments(&format_batch(&[1, 2]), 100).await;
+    assert_refused(
+        fixture.submit_text(&format_batch(&[3, 4]), 0).await,
+        "which this file lacks",
+    );
+}
+
+/// KB6.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the edited file is paid"]
+async fn a_long_statement_reveals_a_name_that_was_paid_without_a_marker() {
+    let fixture = Fixture::start_with_payments(&format_batch(&[1]), 100).await;
+    let rows = (0..20_000).map(|index| format!("R{index},1,5,EUR\n"));
+    (fixture.pay_text(&(HEADER.to_owned() + &String::from_iter(rows)), 0)).await;
+    let result = fixture.submit_text(&format_batch(&[2]), 0).await;
+    assert!(result.is_err(), "the edited file is paid");
+}
+
+/// KB614.
+#[tokio::test]
+async fn a_row_that_is_cancelled_before_the_first_submission_can_be_replaced() {
+    let fixture = Fixture::start().await;
+    let query = fixture.build_query(&format_batch(&[1, 2]), 1, 0);
+    assert_counts(
+        cancel_id(&fixture.network, &query, fixture.create_writer()).await,
+        &[(Cancelled, 1)],
+    );
+    assert_counts(
+        fixture.submit_text(&format_batch(&[1, 2, 3]), 0).await,
+        &[(Finalized, 2), (Cancelled, 1)],
+    );
+    assert_eq!(fixture.list_paid_amounts().await, [1, 3]);
 }
 
 /// Starts a chain of protocol version 3 that paid `amounts` at `age`.

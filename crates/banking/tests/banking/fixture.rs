@@ -31,7 +31,7 @@ pub fn convert_age_to_ms(age: u64) -> u64 {
     age * Parameters::new(0).get_deduplication_window_ms() / 10
 }
 
-fn get_batch_id(text: &str) -> Option<&'static str> {
+pub fn get_batch_id(text: &str) -> Option<&'static str> {
     text.contains(BATCH_HEADER.trim_end())
         .then_some(BATCH_ID)
         .filter(|_| !text.starts_with("id"))

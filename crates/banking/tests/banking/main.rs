@@ -2,7 +2,10 @@
 
 mod audits;
 mod batches;
+mod chain_model;
+mod chains;
 mod cut_files;
+mod dates;
 mod files;
 mod fixture;
 mod misreads;

@@ -68,6 +68,7 @@ struct Model {
     /// The commands that reported a final status.
     answers: Vec<(Command, RowStatus)>,
     timeout: Duration,
+    has_unique_ids: bool,
 }
 
 impl Model {
@@ -122,6 +123,7 @@ impl Model {
         let mut network = connect_network(&self.mock);
         network.client_config.endpoints.truncate(LISTED_COUNT);
         network.set_timeout(self.timeout);
+        network.client_config.has_unique_ids = self.has_unique_ids;
         let (rows, batch_id) = (
             self.parse_rows(command),
             self.payments[command.payment_index].batch_id.as_deref(),
@@ -246,6 +248,8 @@ impl Model {
         (0..LISTED_COUNT).for_each(|index| self.mock.set_behavior(index, Behavior::Honest));
         self.mock.finalize_transfers(&received).await;
         self.timeout = Duration::from_secs(60);
+        // A later date without `--previous-date` has the bytes of a second payment, which this model never makes.
+        self.has_unique_ids = true;
         for payment_index in 0..self.payments.len() {
             let answer_count = self.answers.len();
             for amount_minor in AMOUNTS_MINOR {
@@ -295,6 +299,7 @@ async fn check_seed(seed: u64) -> Vec<RowStatus> {
         payments: Vec::new(),
         answers: Vec::new(),
         timeout: Duration::from_millis(250),
+        has_unique_ids: false,
     };
     model.add_payment(0).await;
     for _ in 0..STEP_COUNT {

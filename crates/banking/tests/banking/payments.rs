@@ -371,7 +371,7 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
 async fn a_paid_row_with_a_later_expiry_is_not_confirmed() {
     let (_mock, network) = start_network().await;
     let directory = tempfile::tempdir().unwrap();
-    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::PaidBeforeDate)] {
+    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::Indeterminate)] {
         let path = directory.path().join("receipts.jsonl");
         let paths = ResultPaths {
             results: None,

@@ -116,14 +116,13 @@ async fn a_renewal_pays_only_the_unpaid_rows_and_confirms_them_under_the_first_d
     assert_eq!(fixture.list_paid_amounts().await, [5, 7]);
 }
 
-/// KB10. An id is one payment, so a receipt never stands for two, whichever command sees it first.
+/// KB10.
 #[tokio::test]
-async fn an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_confirms_no_later_row()
-{
+async fn a_receipt_confirms_no_row_of_an_earlier_or_a_later_date() {
     let fixture = Fixture::start_with_payments(RENT, 30).await;
     assert_counts(
         fixture.renew_text(RENT, 30, 60).await,
-        &[(AlreadyFinalized, 1)],
+        &[(Indeterminate, 1)],
     );
     for summary in [
         fixture.submit_text(RENT, 0).await,
@@ -140,13 +139,35 @@ async fn an_id_with_a_later_date_is_the_same_payment_and_an_earlier_receipt_conf
 #[tokio::test]
 async fn a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file() {
     let fixture = Fixture::start().await;
+    // Ages 5 and 2 are 21.6 hours apart, so the receipt also fits a row whose stated expiry was removed.
     assert_counts(fixture.submit_text(RENT, 5).await, &[(Finalized, 1)]);
-    assert_counts(fixture.submit_text(RENT, 2).await, &[(PaidBeforeDate, 1)]);
-    assert_counts(fixture.look_up_text(RENT, 2).await, &[(PaidBeforeDate, 1)]);
-    assert_counts(fixture.renew_text(RENT, 1, 2).await, &[(PaidBeforeDate, 1)]);
+    assert_counts(fixture.submit_text(RENT, 2).await, &[(Indeterminate, 1)]);
+    assert_counts(fixture.look_up_text(RENT, 2).await, &[(Indeterminate, 1)]);
+    assert_counts(fixture.renew_text(RENT, 1, 2).await, &[(Indeterminate, 1)]);
     assert_counts(
         fixture.renew_text(RENT, 1, 5).await,
         &[(AlreadyFinalized, 1)],
+    );
+}
+
+/// KB45. The reused id is in none of the samples of a large file, and the first validator hides it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reused_id_with_other_content_stops_its_file() {
+    let fixture = Fixture::start_with_payments(RENT_AND_FEE, 5).await;
+    (fixture.mock).set_behavior(0, Behavior::FixedStatus(TransferStatus::Unknown));
+    let new_rows = String::from_iter((0..1500).map(|index| format!("R{index},1,1,EUR\n")));
+    let text = format!("{HEADER}FEE,2,7,EUR\n{new_rows}RENT,1,6,EUR\n");
+    let summary = assert_counts(
+        fixture.submit_text(&text, 5).await,
+        &[(AlreadyFinalized, 1), (Conflict, 1), (NotSent, 1500)],
+    );
+    assert!(summary.details[1].contains("line 1503"), "{summary}");
+    assert_eq!(fixture.count_sent_transfers(), 0);
+    assert_counts(
+        fixture
+            .submit_text(&text.replace("RENT", "RENT-2"), 5)
+            .await,
+        &[(AlreadyFinalized, 1), (Finalized, 1501)],
     );
 }
 
@@ -429,7 +450,7 @@ fn a_date_option_that_contradicts_a_date_column_is_an_error() {
         (
             "2027-01-11",
             Some("2027-01-07"),
-            "no row has --date or --previous-date",
+            "no row has --previous-date",
         ),
         ("2027-01-06", Some("2027-01-06"), "needs a later --date"),
     ] {

@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
@@ -20,6 +23,10 @@ use crate::{ClientConfig, Error};
 /// The imports between two progress markers.
 const PROGRESS_INTERVAL: u64 = 50_000;
 
+/// How long after the switch the validators may not have agreed on the post-dated ids. They normally take a
+/// second, but must first read the blocks of release 0.4.0, which can take days.
+const MAX_AGREEMENT_DELAY_MS: u64 = 30 * 86_400_000;
+
 /// How far a migration has read the member's statement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MigrationProgress {
@@ -35,9 +42,12 @@ pub(crate) struct Identity {
     pub attempts: SigningQueue,
     /// [`PROGRESS_INTERVAL`], except in tests.
     pub progress_interval: AtomicU64,
+    pub has_unique_ids: bool,
     max_history_transfer_count: u64,
     /// Whether a slot of protocol version 4 is provably decided. Its configuration is proved before that.
     has_switched: AtomicBool,
+    /// Whether that slot was within [`MAX_AGREEMENT_DELAY_MS`] of the switch.
+    pub(super) is_switch_recent: AtomicBool,
     members: Mutex<HashMap<MemberId, Arc<MemberState>>>,
 }
 
@@ -68,8 +78,10 @@ impl Identity {
     pub fn new(pool: Arc<Pool>, config: &ClientConfig) -> Self {
         Self {
             attempts: SigningQueue::start_task(pool.clone(), config),
+            has_unique_ids: config.has_unique_ids,
             max_history_transfer_count: config.max_history_transfer_count,
             has_switched: AtomicBool::new(pool.verifier.get_switch_slot() == Some(Slot(1))),
+            is_switch_recent: AtomicBool::new(false),
             progress_interval: AtomicU64::new(PROGRESS_INTERVAL),
             members: Mutex::default(),
             pool,
@@ -86,7 +98,7 @@ impl Identity {
 
     /// Returns whether every later block is known to have protocol version 4.
     pub fn has_switched(&self) -> bool {
-        self.has_switched.load(Relaxed)
+        self.has_switched.load(Acquire)
     }
 
     /// Returns whether the ledger is known to remember every id of `member`.
@@ -105,10 +117,15 @@ impl Identity {
         let Some(switch_slot) = self.pool.verifier.get_switch_slot() else {
             return Ok(None);
         };
-        if !self.has_switched() && self.find_tip_slot().await? < switch_slot {
-            return Ok(None);
+        if !self.has_switched() {
+            let Some(slot_count) = self.find_tip_slot().await?.0.checked_sub(switch_slot.0) else {
+                return Ok(None);
+            };
+            let age_ms =
+                slot_count.saturating_mul(self.pool.verifier.get_parameters().slot_interval_ms);
+            (self.is_switch_recent).store(age_ms < MAX_AGREEMENT_DELAY_MS, Relaxed);
+            self.has_switched.store(true, Release);
         }
-        self.has_switched.store(true, Relaxed);
         Ok(Some(switch_slot.saturating_sub(1)))
     }
 

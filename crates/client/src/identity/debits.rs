@@ -81,7 +81,7 @@ impl DebitReader {
 
 /// Returns the first slot of the statement of `member`, or `None` if no proved configuration has one.
 /// Protocol version 1 has no statements, and the ledger forgets none of its ids.
-pub(super) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Option<Slot> {
+pub(crate) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Option<Slot> {
     let configurations = list_configurations(verifier);
     let latest = configurations
         .last()
@@ -96,7 +96,7 @@ pub(super) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Opt
 }
 
 /// Returns how many transfers `member` has sent and received through `last_slot`. It reads only that slot.
-pub(super) async fn count_transfers(
+pub(crate) async fn count_transfers(
     pool: &Arc<Pool>,
     member: MemberId,
     last_slot: Slot,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use delmora_types::api::{EvidenceVerifier, IdUse, Verdict};
+use delmora_types::api::{EvidenceVerifier, IdUse, MAX_KEYS_PER_LOOKUP, Verdict};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Fingerprints, IdKind, IndexEntry, MemberId, Parameters, Slot};
 
@@ -12,6 +12,7 @@ use super::debits::Debit;
 use super::history::History;
 use crate::bulk_lookup::{visit_lookups, visit_used_keys};
 use crate::id_state::{IdState, ProvedUse};
+use crate::lookup::confirmation::Confirmer;
 use crate::payment::Query;
 use crate::{Error, LookupKey, PaymentResult, PaymentStatus};
 
@@ -39,9 +40,9 @@ pub(super) fn is_dated_attempt(
     })
 }
 
-fn classify_use(query: &Query, id_use: &ProvedUse, parameters: &Parameters) -> Verdict {
+fn classify_use(query: &Query, id_use: &ProvedUse, parameters: &Parameters) -> Option<Verdict> {
     if id_use.is_refused {
-        return Verdict::LimitExceeded;
+        return Some(Verdict::LimitExceeded);
     }
     let timestamp_ms = id_use.finality.receipt.header.timestamp_ms;
     query.classify_use(id_use.transfer.as_ref(), timestamp_ms, parameters)
@@ -75,7 +76,7 @@ fn select_debit(
     query: &Query,
     history: &History,
     parameters: &Parameters,
-) -> Option<(Verdict, Debit)> {
+) -> Option<(Option<Verdict>, Debit)> {
     let classify_debit = |debit: &Debit| {
         let id_use = IdUse {
             is_cancellation: false,
@@ -85,15 +86,15 @@ fn select_debit(
             expires_at_ms: debit.expires_at_ms,
             timestamp_ms: debit.timestamp_ms,
         };
-        let verdict = id_use.classify_payment(query.key.into(), query.first_date_ms, parameters);
-        (verdict, *debit)
+        (query.classify_id_use(id_use, parameters), *debit)
     };
     (history.iter_debits(query.key.key.id).map(classify_debit)).max_by_key(|(verdict, debit)| {
         let has_same_deadline = Some(debit.expires_at_ms) == query.key.expires_at_ms;
         (
-            *verdict == Verdict::Finalized,
+            *verdict == Some(Verdict::Finalized),
             has_same_deadline,
-            *verdict == Verdict::Duplicate,
+            verdict.is_none(),
+            *verdict == Some(Verdict::Duplicate),
         )
     })
 }
@@ -144,6 +145,15 @@ fn convert_unchecked_state(
     let is_valid = match &state {
         IdState::Used(id_use) => id_use.decides_attempt && is_lasting,
         IdState::Unknown => false,
+        // Version 3 may have paid the id before its range. A renewal or a cancellation then migrates the debtor.
+        IdState::Expired { is_final: true } => {
+            return PaymentResult {
+                reason: format!(
+                    "the range of its dated id has ended, but only the debtor's statement or its migration shows that protocol version 3 did not pay it: {error}"
+                ),
+                ..PaymentStatus::Expired { is_final: false }.into()
+            };
+        }
         _ => true,
     };
     if is_valid {
@@ -174,7 +184,7 @@ impl Identity {
                     || query.key.expires_at_ms.is_none()
                     || receipt.decides_claim(applied, query.key.into(), parameters);
                 return !is_own_use
-                    || classify_use(query, id_use, parameters) != Verdict::Finalized;
+                    || classify_use(query, id_use, parameters) != Some(Verdict::Finalized);
             }
             // Version 3 may have paid it before its range, which the validators do not check.
             IdState::Expired { is_final: true } => true,
@@ -184,9 +194,8 @@ impl Identity {
                     let range_start_ms =
                         range_end_ms.saturating_sub(parameters.get_deduplication_window_ms());
                     !(range_start_ms..=range_end_ms).contains(&get_unix_time_ms())
-                        || !self.has_switched()
-                            && (!is_dated_attempt(query.key, parameters)
-                                || self.may_be_post_dated(key))
+                        || !self.has_switched() && !is_dated_attempt(query.key, parameters)
+                        || self.may_be_post_dated(key)
                 }
                 None => key.get_kind() == IdKind::Permanent,
             },
@@ -221,6 +230,38 @@ impl Identity {
             let results =
                 (self.decide_from_history(undecided.by_ref().take(indices.len()).collect())).await;
             (indices.iter().zip(results)).try_for_each(|(index, result)| visit(*index, result))?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::look_up_queries`], for derived ids, which no history concerns. A result is `Unknown` only
+    /// if `f + 1` current validators, or all that are listed, give that answer.
+    pub async fn confirm_queries<E: From<Error>>(
+        &self,
+        queries: &[Query],
+        confirmer: &Confirmer,
+        mut visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (keys, parameters) = (
+            Vec::from_iter(queries.iter().map(|query| query.key)),
+            &self.pool.verifier.get_parameters(),
+        );
+        let mut unused_indices = Vec::new();
+        let visit_state = |index: usize, state| match state {
+            IdState::Unknown | IdState::Indeterminate(_) => {
+                unused_indices.push(index);
+                Ok(())
+            }
+            state => visit(index, convert_state(&queries[index], state, parameters)),
+        };
+        visit_lookups(&self.pool, &keys, visit_state).await?;
+        for indices in unused_indices.chunks(MAX_KEYS_PER_LOOKUP) {
+            let keys = Vec::from_iter(indices.iter().map(|&index| keys[index]));
+            let required_count = self.pool.count_required_refusals();
+            let states = (confirmer.confirm_unused(&self.pool, &keys, required_count)).await;
+            for (&index, state) in indices.iter().zip(states) {
+                visit(index, convert_state(&queries[index], state, parameters))?;
+            }
         }
         Ok(())
     }
@@ -281,7 +322,7 @@ impl Identity {
                     let is_excluded = matches!(&state, IdState::Used(id_use) if id_use.decides_attempt)
                         || is_attempt_excluded(&query, &history, has_switched, parameters);
                     match state {
-                        _ if verdict != Verdict::Finalized && !is_excluded => {
+                        _ if verdict != Some(Verdict::Finalized) && !is_excluded => {
                             explain_open_use(debit.slot)
                         }
                         IdState::Used(id_use) if id_use.finality.slot == debit.slot => {
@@ -302,7 +343,7 @@ impl Identity {
     /// Sets the results of queries whose debit is known, once its receipt is verified.
     async fn fetch_receipts(
         &self,
-        items: &[(usize, Query, Verdict, Debit)],
+        items: &[(usize, Query, Option<Verdict>, Debit)],
         results: &mut [PaymentResult],
     ) {
         let parameters = &self.pool.verifier.get_parameters();

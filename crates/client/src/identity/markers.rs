@@ -18,7 +18,10 @@ use crate::submitter::Attempt;
 use crate::{Error, LookupKey};
 
 /// Returns `marker` without a signature, under the range of its dated id or else a deadline of today.
-fn encode_marker(marker: &TransferBody, parameters: &Parameters) -> Result<Transfer, Error> {
+pub(crate) fn encode_marker(
+    marker: &TransferBody,
+    parameters: &Parameters,
+) -> Result<Transfer, Error> {
     let expires_at_ms = match LookupKey::from(marker).key.get_kind() {
         IdKind::Dated => 0,
         _ => compute_dated_deadline_ms(get_unix_time_ms(), parameters),
@@ -34,13 +37,6 @@ fn encode_marker(marker: &TransferBody, parameters: &Parameters) -> Result<Trans
             marker.currency
         ))),
     }
-}
-
-pub(crate) fn build_cancel_marker(
-    key: TransferKey,
-    parameters: &Parameters,
-) -> Result<Transfer, Error> {
-    encode_marker(&Marker::Cancel.to_body(key, 0), parameters)
 }
 
 impl Identity {

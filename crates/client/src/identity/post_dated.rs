@@ -1,10 +1,11 @@
-//! Under protocol version 3, finds the dated ids that the ledger may have paid and forgotten (KB405).
-//! Version 4 refuses those itself.
+//! Finds the dated ids that protocol version 3 may have paid and forgotten (KB405). Version 4 refuses those
+//! itself, once its validators have agreed on them.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use delmora_types::api::{EvidenceVerifier, IdentityUsage};
-use delmora_types::{MemberId, PostDatedTimes, TransferKey};
+use delmora_types::{IdKind, MemberId, PostDatedTimes, TransferKey};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
@@ -19,6 +20,13 @@ use crate::failover::timing::REQUEST_TIMEOUT;
 const UNKNOWN_TIME_LIFETIME: Duration = Duration::from_secs(60);
 
 impl Identity {
+    /// Returns whether the ledger of protocol version 4 may still pay the id of `key` if it is post-dated.
+    pub(super) fn may_precede_agreement(&self, key: TransferKey) -> bool {
+        self.is_switch_recent.load(Relaxed)
+            && key.get_kind() == IdKind::Dated
+            && !self.is_known_migrated(key.debtor_member)
+    }
+
     /// Returns whether the time in `key` is at most its member's `post_dated_until_ms`, as far as that is known.
     pub(super) fn may_be_post_dated(&self, key: TransferKey) -> bool {
         let bound = *self.get_member(key.debtor_member).post_dated.lock();
@@ -36,7 +44,7 @@ impl Identity {
         })
     }
 
-    /// Takes the first answer of a listed validator that knows the time. Release 0.4.0 refuses the request.
+    /// Takes the latest time among `f + 1` listed validators that know it, or all that answer. Release 0.4.0 refuses the request.
     pub(super) async fn fetch_post_dated_time(&self, member: MemberId) -> Result<(), Error> {
         let (started_at, pool) = (Instant::now(), &self.pool);
         let path = &format!("/v1/identity-usage?member={member}");
@@ -47,13 +55,16 @@ impl Identity {
         };
         let mut responses =
             FuturesUnordered::from_iter((0..pool.connections.len()).map(fetch_usage));
-        let mut answer = None;
+        let (mut answer, mut is_unknown, mut known_count) = (None, false, 0);
         while let Some((endpoint, response)) = responses.next().await {
             match response {
                 Ok(usage) => {
                     let until_ms = (usage.members.first()).and_then(|row| row.post_dated_until_ms);
-                    answer = Some(until_ms);
-                    if until_ms != Some(PostDatedTimes::MAX_TIME_MS) {
+                    let is_known = until_ms != Some(PostDatedTimes::MAX_TIME_MS);
+                    answer = answer.max(Some(until_ms.filter(|_| is_known)));
+                    is_unknown |= !is_known;
+                    known_count += usize::from(is_known);
+                    if known_count >= pool.count_required_refusals() {
                         break;
                     }
                 }
@@ -70,11 +81,10 @@ impl Identity {
         })?;
         let member_state = self.get_member(member);
         let mut bound = member_state.post_dated.lock();
-        let is_unknown = until_ms == Some(PostDatedTimes::MAX_TIME_MS);
         *bound = PostDatedBound {
             fetched_at: Some(started_at),
-            until_ms: bound.until_ms.max(until_ms.filter(|_| !is_unknown)),
-            is_unknown,
+            until_ms: bound.until_ms.max(until_ms),
+            is_unknown: is_unknown && known_count == 0,
         };
         Ok(())
     }

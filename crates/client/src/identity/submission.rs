@@ -11,10 +11,11 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::context::Identity;
-use super::decision::{MAX_DECISION_COUNT, Selection, convert_state, is_dated_attempt};
+use super::decision::{MAX_DECISION_COUNT, convert_state, is_dated_attempt};
 use crate::configuration::MIN_PROTOCOL_VERSION;
 use crate::id_state::IdState;
 use crate::payment::Query;
+use crate::payments::Walk;
 use crate::signing::check_transfer;
 use crate::submitter::Attempt;
 use crate::{Error, PaymentResult, PaymentStatus};
@@ -38,8 +39,11 @@ pub(crate) struct Caller<F = Box<dyn Callback>> {
 }
 
 impl<F: Callback> Caller<F> {
-    fn get_query(&self, attempt: &Attempt) -> Query {
-        (self.query.as_deref().cloned()).unwrap_or_else(|| (&attempt.transfer).into())
+    fn get_query(&self, attempt: &Attempt, identity: &Identity) -> Query {
+        (self.query.as_deref().cloned()).unwrap_or_else(|| Query {
+            has_unique_id: identity.has_unique_ids,
+            ..(&attempt.transfer).into()
+        })
     }
 
     fn into_boxed(self) -> Caller {
@@ -128,11 +132,15 @@ impl Submissions {
     /// Returns whether the ledger alone keeps `transfer` from paying its id twice.
     fn is_safe_to_send(&self, transfer: &Transfer, configuration: &Configuration) -> bool {
         let key = transfer.as_ref().get_key();
-        self.identity.has_switched()
-            || configuration.get_protocol_version() >= MIN_PROTOCOL_VERSION
-                && is_dated_attempt(transfer.into(), configuration.get_parameters())
-                && self.identity.has_post_dated_time(key.debtor_member)
-                && !self.identity.may_be_post_dated(key)
+        let identity = &self.identity;
+        let is_remembered =
+            || identity.has_post_dated_time(key.debtor_member) && !identity.may_be_post_dated(key);
+        if identity.has_switched() {
+            return !identity.may_precede_agreement(key) || is_remembered();
+        }
+        configuration.get_protocol_version() >= MIN_PROTOCOL_VERSION
+            && is_dated_attempt(transfer.into(), configuration.get_parameters())
+            && is_remembered()
     }
 
     fn queue_review(self: &Arc<Self>, submission: Submission, state: Option<IdState>) {
@@ -160,12 +168,17 @@ impl Submissions {
         state: IdState,
     ) {
         let (query, parameters) = (
-            caller.get_query(&attempt),
+            caller.get_query(&attempt, &self.identity),
             &self.identity.pool.verifier.get_parameters(),
         );
-        let needs_review = match state {
+        let needs_review = match &state {
             IdState::Unmigrated => attempt.migration_check_count < MAX_MIGRATION_CHECK_COUNT,
-            IdState::Expired { is_final: true } if caller.query.is_none() => true,
+            IdState::Expired { .. }
+                if caller.query.is_none() && query.key.key.get_kind() == IdKind::Dated =>
+            {
+                true
+            }
+            IdState::Used(id_use) if caller.query.is_none() && id_use.is_refused => true,
             _ => self.identity.needs_history(&query, &state, parameters),
         };
         match needs_review {
@@ -176,12 +189,13 @@ impl Submissions {
 
     async fn review_answered(self: &Arc<Self>, items: Vec<(Submission, IdState)>) {
         let split_item = |((attempt, caller), state): (Submission, IdState)| {
-            let query = caller.get_query(&attempt);
+            let query = caller.get_query(&attempt, &self.identity);
             ((attempt, caller), (query, state))
         };
         let (mut submissions, items): (Vec<_>, Vec<_>) = items.into_iter().map(split_item).unzip();
         let mut results = self.identity.decide_from_history(items).await;
-        self.look_up_renewals(&mut submissions, &mut results).await;
+        self.look_up_derived_ids(&mut submissions, &mut results)
+            .await;
         for ((attempt, caller), result) in submissions.into_iter().zip(results) {
             match result.status {
                 // The member has migrated meanwhile, so the ledger has the answer.
@@ -193,38 +207,36 @@ impl Submissions {
         }
     }
 
-    /// A renewal has another id, so a signed transfer is finally expired only if none is known. A
-    /// caller with a query looks for it by itself.
-    async fn look_up_renewals(
+    /// A renewal or a retry has another id, so an expiry or a refusal is final only if none is known. A
+    /// caller with a query looks for them by itself.
+    async fn look_up_derived_ids(
         &self,
         submissions: &mut [Submission],
         results: &mut [PaymentResult],
     ) {
-        let (mut indices, mut queries) = (Vec::new(), Vec::new());
+        let mut items = Vec::new();
         for (index, (attempt, caller)) in submissions.iter().enumerate() {
             if caller.query.is_none()
-                && results[index].status == (PaymentStatus::Expired { is_final: true })
+                && matches!(
+                    results[index].status,
+                    PaymentStatus::Expired { .. } | PaymentStatus::LimitExceeded
+                )
             {
-                results[index] = PaymentStatus::Expired { is_final: false }.into();
-                indices.push(index);
-                queries.push(caller.get_query(attempt).to_renewal());
+                let open_result = Error::Indeterminate {
+                    reason: "it expired or was refused, and the lookup of its renewal and retries failed".into(),
+                };
+                let result = std::mem::replace(&mut results[index], open_result.into());
+                items.push((index, attempt.transfer.as_ref().to_body().into(), result));
             }
         }
-        let visit_result = |position: usize, result: PaymentResult| {
-            if result.applied.is_some() {
-                results[indices[position]] = result;
-            } else if result.status == PaymentStatus::Unknown {
-                results[indices[position]] = PaymentStatus::Expired { is_final: true }.into();
-            }
+        let store_result = |index: usize, result| {
+            results[index] = result;
             Ok::<_, Error>(())
         };
-        if !queries.is_empty() {
-            // The results of a failed lookup stay open.
-            _ = (self
-                .identity
-                .look_up_queries(&queries, Selection::All, visit_result))
+        // The results of a failed lookup stay open.
+        _ = Walk::new(&self.identity, store_result)
+            .resolve_payments(items)
             .await;
-        }
     }
 
     /// Migrates `member` if one of `submissions` has its key, and sends them again.
@@ -297,13 +309,11 @@ impl Submissions {
         identity.pool.fetch_supported_configuration().await?;
         let has_switched = identity.find_last_legacy_slot().await?.is_some();
         let configuration = verifier.get_configuration();
-        let is_dated = |(attempt, _): &Submission| {
-            is_dated_attempt((&attempt.transfer).into(), configuration.get_parameters())
+        let needs_time = |(attempt, _): &Submission| match has_switched {
+            true => identity.may_precede_agreement(attempt.transfer.as_ref().get_key()),
+            false => is_dated_attempt((&attempt.transfer).into(), configuration.get_parameters()),
         };
-        if !has_switched
-            && submissions.iter().any(is_dated)
-            && !identity.has_post_dated_time(member)
-        {
+        if submissions.iter().any(needs_time) && !identity.has_post_dated_time(member) {
             identity.fetch_post_dated_time(member).await?;
         }
         for (attempt, caller) in std::mem::take(submissions) {
@@ -333,7 +343,12 @@ impl Submissions {
         };
         let member_state = identity.get_member(member);
         let mut history = member_state.history.lock().await;
-        if !(submissions.iter())
+        if has_switched {
+            // One validator's unproved time has led here, so a failure prevents no submission.
+            if identity.find_migration_marker(member).await != Ok(true) {
+                _ = identity.update_history(member, &mut history).await;
+            }
+        } else if !(submissions.iter())
             .all(|(attempt, _)| history.covers_deadline(get_deadline_ms(attempt), window_ms))
         {
             let update = identity.update_history(member, &mut history).await;
@@ -352,7 +367,8 @@ impl Submissions {
                 .is_some()
             {
                 used.push(((attempt, caller), IdState::Unknown));
-            } else if history.covers_deadline(get_deadline_ms(&attempt), window_ms) {
+            } else if has_switched || history.covers_deadline(get_deadline_ms(&attempt), window_ms)
+            {
                 self.send_attempt((attempt, caller));
             } else if let Some(reason) = verifier.find_rejection_reason(&attempt.transfer, false) {
                 caller.report_result(attempt, Error::Rejected { reason }.into());

@@ -137,6 +137,7 @@ impl Validator {
         let post_dated_times = state.ledger.get_post_dated_times();
         if classify_post_dating(&state.ledger.state, transfer, &post_dated_times)
             == PostDating::Possible
+            && behavior != Behavior::HiddenPostDating
         {
             return TransferResult::new(transfer.get_key(), TransferStatus::Unmigrated);
         }
@@ -191,6 +192,7 @@ impl Validator {
             ..claim
         };
         let is_unused = claim.key.get_kind() == IdKind::Dated
+            && behavior != Behavior::AttemptAbsences
             && find_use(state, claim, Behavior::Honest).is_none();
         let claim = (is_unused.then_some(whole_id).into_iter().chain([claim]))
             .find(|claim| state.ledger.state.find_history_query(claim).is_some())?;
@@ -202,6 +204,11 @@ impl Validator {
 
     pub fn look_up_keys(&self, body: &[u8], behavior: Behavior) -> Vec<TransferResult> {
         let look_up_claim = |claim: AbsenceClaim| {
+            if let Behavior::DerivedStatus(status) = behavior
+                && claim.key.get_kind() == IdKind::Reserved
+            {
+                return TransferResult::new(claim.key, status);
+            }
             let is_open = |transfer: &Transfer| {
                 transfer.as_ref().get_key() == claim.key
                     && transfer.as_ref().get_expires_at_ms() > get_unix_time_ms()

@@ -79,9 +79,10 @@ impl Validator {
             "/v1/status" => Ok(self.encode_status(behavior)),
             "/v1/identity-usage" => {
                 let member = MemberId(get_parameter("member").unwrap_or(0) as u32);
-                let until_ms = match behavior == Behavior::SkippedSlots {
-                    true => Some(PostDatedTimes::MAX_TIME_MS),
-                    false => (self.chain.state.lock().ledger.get_post_dated_times().times)
+                let until_ms = match behavior {
+                    Behavior::SkippedSlots => Some(PostDatedTimes::MAX_TIME_MS),
+                    Behavior::HiddenPostDating => None,
+                    _ => (self.chain.state.lock().ledger.get_post_dated_times().times)
                         .get_time_ms(member),
                 };
                 let usage = serde_json::json!({"slot": 0, "protocol_version": 3, "period_ms": 0, "members": [{
@@ -215,7 +216,7 @@ impl Validator {
         let peers = (0..self.chain.keys.genesis.get_validator_count() as u16).map(ValidatorIndex);
         let health = Health {
             network_slot: finalized_slot,
-            stall_ms: if is_cut_off { 60_000 } else { 0 },
+            stall_ms: 60_000 * u64::from(is_cut_off || self.chain.state.lock().is_halted),
             unresponsive: Vec::from_iter(peers.filter(|peer| is_cut_off && *peer != self.index)),
             ..Health::default()
         };

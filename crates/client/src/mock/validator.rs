@@ -58,6 +58,12 @@ pub enum Behavior {
     HiddenLaterUses,
     /// Answers `indeterminate` for each id that took effect, and follows the API for the others.
     UnreadableUses,
+    /// States that no id is post-dated, and admits those that are.
+    HiddenPostDating,
+    /// Proves the expiry of an attempt in place of that of its whole id.
+    AttemptAbsences,
+    /// Gives every derived id this status in a lookup, and follows the API otherwise.
+    DerivedStatus(TransferStatus),
     /// Reports every transfer as expired, with the signatures of f validators.
     ShortAbsences,
     /// Proves expiries with the signatures of f + 1 validators, as release 0.4.0 does.

@@ -307,8 +307,17 @@ async fn only_an_expired_body_is_renewed_and_only_once() {
     else {
         panic!("{renewals:?}")
     };
-    for (transfer, id) in [(permanent, [2; 16]), (dated, derive_renewal_id(&dated_id))] {
-        assert_eq!(transfer.as_ref().to_body(), build_dated_body(id, now_ms));
+    let offset_ms = permanent.as_ref().get_expires_at_ms() - expires_at_ms;
+    assert!(offset_ms < 10_000, "{offset_ms}");
+    for (transfer, id, date_ms) in [
+        (permanent, [2; 16], now_ms + offset_ms),
+        (dated, derive_renewal_id(&dated_id), now_ms),
+    ] {
+        let expected = TransferBody {
+            expires_at_ms: expires_at_ms + date_ms - now_ms,
+            ..build_dated_body(id, now_ms)
+        };
+        assert_eq!(transfer.as_ref().to_body(), expected);
         expect_finality(client.submit_transfer(transfer.clone()).await);
     }
     for renewal in &renew_bodies().await[..3] {

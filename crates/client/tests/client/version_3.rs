@@ -385,3 +385,67 @@ async fn a_uuid_v7_that_version_3_paid_over_a_window_before_its_time_is_not_paid
         assert!(uses.len() == 1, "paid again; has_switched = {has_switched}");
     }
 }
+
+/// Submits an id that version 3 paid early, through a first validator that hides that. Returns the count of its payments.
+async fn count_post_dated_payments(has_switched: bool, max_history_transfer_count: u64) -> usize {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 2 * WINDOW_MS).await;
+    let body = build_body();
+    let early = build_dated_body(body.id, get_unix_time_ms() - 2 * WINDOW_MS);
+    (network.finalize_transfers(&[sign_body(&network, &early)])).await;
+    network.set_lag_ms(0).await;
+    if has_switched {
+        network.switch_to_version_4().await;
+    }
+    network.set_behavior(0, Behavior::HiddenPostDating);
+    (1..4).for_each(|index| {
+        network.set_behavior(index, Behavior::Delayed(Duration::from_millis(50)))
+    });
+    let client = start_client_with(&network, |config| {
+        config.max_history_transfer_count = max_history_transfer_count
+    });
+    expect_finality(client.submit_body(&body, get_secret_key(&network)).await);
+    let uses = network.list_id_uses();
+    (uses
+        .iter()
+        .filter(|(transfer, _)| !transfer.as_ref().is_marker()))
+    .count()
+}
+
+/// KB405.
+#[tokio::test]
+async fn a_faulty_first_validator_does_not_have_a_post_dated_id_paid_again() {
+    for has_switched in [false, true] {
+        assert_eq!(
+            count_post_dated_payments(has_switched, 100).await,
+            1,
+            "{has_switched}"
+        );
+    }
+}
+
+/// KB405.
+#[tokio::test]
+#[should_panic = "paid again"]
+async fn a_post_dated_id_is_not_paid_again_if_the_statement_is_too_long_to_check() {
+    assert!(count_post_dated_payments(true, 0).await == 1, "paid again");
+}
+
+/// KB512.
+#[tokio::test]
+async fn the_absence_of_a_whole_id_is_not_final_without_the_statement_or_the_migration() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 8 * WINDOW_MS).await;
+    let now_ms = get_unix_time_ms();
+    let date_ms = now_ms - 2 * WINDOW_MS;
+    let id = make_dated_id(date_ms, "early");
+    let early = sign_body(&network, &build_dated_body(id, now_ms - 8 * WINDOW_MS));
+    network.finalize_transfers(&[early]).await;
+    network.set_lag_ms(4 * WINDOW_MS).await;
+    network.switch_to_version_4().await;
+    network.set_lag_ms(0).await;
+    let client = start_client_with(&network, |config| config.max_history_transfer_count = 0);
+    let result = look_up_payment(&client, &build_payment(id, date_ms, None)).await;
+    assert!(!result.status.is_final(), "{:?}", result.status);
+    let result = submit_payment(&client, &network, &build_payment(id, now_ms, Some(date_ms))).await;
+    assert_eq!(result.status, PaymentStatus::Finalized, "{}", result.reason);
+    assert_eq!(result.applied.unwrap().0.as_ref().get_id(), id);
+}

@@ -105,7 +105,10 @@ impl Request {
         let member = (self.options.member)
             .context("--compare needs --member, or a config file with a key_file")?;
         let includes_incoming = self.options.includes_incoming;
-        Comparison::new(configuration, file, member, includes_incoming, differences).map(Some)
+        let mut comparison =
+            Comparison::new(configuration, file, member, includes_incoming, differences)?;
+        comparison.has_unique_ids = self.options.has_unique_ids;
+        Ok(Some(comparison))
     }
 }
 

@@ -257,9 +257,11 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
     }
     let options = InputOptions {
         is_lookup: false,
+        is_submission: true,
         previous_date_ms: previous_date.map(|date| date.0),
         ..common.input.into_options(&network)
     };
+    network.client_config.has_unique_ids = options.has_unique_ids;
     let input = match &path {
         Some(path) => SpooledFile::read_spooled(path, &network.get_configuration(), &options)
             .and_then(SpooledFile::require_dates)
@@ -349,6 +351,7 @@ fn prepare_query(
     };
     // No gateway derives the ids of a named file.
     network.client_config.has_ledger_ids = ledger_ids || options.batch_id.is_some();
+    network.client_config.has_unique_ids = options.has_unique_ids;
     let result_paths = ResultPaths {
         results: common.output,
         receipts: common.receipts,

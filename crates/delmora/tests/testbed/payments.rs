@@ -201,7 +201,8 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         0,
         ": finalized in slot",
     );
-    for date in [date, end] {
+    assert_output(&format!("{single} --date {end}"), 3, "--unique-ids");
+    for date in [date.to_string(), format!("{end} --unique-ids")] {
         assert_output(
             &format!("{single} --date {date}"),
             0,

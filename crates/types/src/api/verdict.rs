@@ -1,16 +1,16 @@
 //! The definite answers that a client derives from a result's proofs, whatever its `status` says.
 
+mod id_use;
+
 use std::ops::RangeInclusive;
 
+pub use self::id_use::{IdUse, compute_dated_deadline_ms, compute_implied_date_ms};
 use super::TransferResult;
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, Configuration, Error, IdKind, IndexEntry, Marker, Outcome,
-    Parameters, Receipt, Result, Slot, SlotProof, Transfer, TransferKey, TransferRef, Verifier,
+    AbsenceCertificate, AbsenceClaim, Configuration, Error, IndexEntry, Outcome, Parameters,
+    Receipt, Result, Slot, SlotProof, Transfer, TransferKey, TransferRef, Verifier,
 };
-
-/// How far a signer's clock may be ahead of the chain for its renewals to be recognized.
-const MAX_CLOCK_LEAD_MS: u64 = 600_000;
 
 /// Verifies the signatures of proofs. An implementation may cache its results.
 pub trait EvidenceVerifier {
@@ -77,94 +77,6 @@ pub enum Verdict {
         /// Whether the id is dated and its range has ended, so that no other attempt does either.
         is_final: bool,
     },
-}
-
-/// Returns the deadline of an attempt that is dated `date_ms`.
-pub fn compute_dated_deadline_ms(date_ms: u64, parameters: &Parameters) -> u64 {
-    date_ms.saturating_add(compute_validity_ms(parameters))
-}
-
-/// Returns the date of an attempt with this nonzero `expires_at_ms`: the inverse of [`compute_dated_deadline_ms`].
-pub fn compute_implied_date_ms(expires_at_ms: u64, parameters: &Parameters) -> u64 {
-    expires_at_ms.saturating_sub(compute_validity_ms(parameters))
-}
-
-fn compute_validity_ms(parameters: &Parameters) -> u64 {
-    // An eighth of the window remains for a clock that runs ahead of the chain.
-    let window_ms = parameters.get_deduplication_window_ms();
-    window_ms - window_ms / 8
-}
-
-/// A body that used an id, as it compares with one payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IdUse {
-    /// Whether it is a cancel marker.
-    pub is_cancellation: bool,
-    /// Whether it differs from the payment at most in its deadline.
-    pub has_same_content: bool,
-    /// Its `expires_at_ms`.
-    pub expires_at_ms: u64,
-    /// The timestamp of its block.
-    pub timestamp_ms: u64,
-}
-
-impl IdUse {
-    /// Compares `applied` with `content`. Without `content`, every transfer that is no marker matches.
-    pub fn new(
-        applied: TransferRef<'_>,
-        timestamp_ms: u64,
-        content: Option<TransferRef<'_>>,
-    ) -> Self {
-        Self {
-            is_cancellation: applied.get_marker() == Some(Marker::Cancel),
-            has_same_content: content.map_or(!applied.is_marker(), |content| {
-                applied.is_same_payment(content)
-            }),
-            expires_at_ms: applied.get_expires_at_ms(),
-            timestamp_ms,
-        }
-    }
-
-    /// Returns what this use means for the payment of `claim`, provided that the id has no other use
-    /// (I3). `first_date_ms` is the payment's earliest date; by default, the one that its deadline implies.
-    pub fn classify_payment(
-        &self,
-        claim: AbsenceClaim,
-        first_date_ms: Option<u64>,
-        parameters: &Parameters,
-    ) -> Verdict {
-        if self.is_cancellation {
-            return Verdict::Cancelled;
-        }
-        if !self.has_same_content {
-            return Verdict::Conflict;
-        }
-        // A dated id names its own date, and a reserved one is derived for one purpose.
-        if self.expires_at_ms == claim.expires_at_ms || claim.key.get_kind() != IdKind::Permanent {
-            return Verdict::Finalized;
-        }
-        let date_ms = match (first_date_ms, claim.expires_at_ms) {
-            (Some(date_ms), _) => date_ms,
-            (None, 0 | AbsenceClaim::UNKNOWN_EXPIRY) => return Verdict::Finalized,
-            (None, deadline_ms) => compute_implied_date_ms(deadline_ms, parameters),
-        };
-        let deadline_ms = compute_dated_deadline_ms(date_ms, parameters);
-        let precedes_date = if self.timestamp_ms < date_ms {
-            // If the signer's clock is ahead, an attempt is stamped before its own date. Its deadline then
-            // shows that date, although a stated deadline of an earlier payment can be as late.
-            self.expires_at_ms < deadline_ms
-                || self.expires_at_ms > deadline_ms
-                    && date_ms - self.timestamp_ms > MAX_CLOCK_LEAD_MS
-        } else {
-            // Yesterday's payment can take effect today. Without a stated date it looks like a retry.
-            first_date_ms.is_some()
-                && (1..deadline_ms.min(claim.expires_at_ms)).contains(&self.expires_at_ms)
-        };
-        match precedes_date {
-            true => Verdict::Duplicate,
-            false => Verdict::Finalized,
-        }
-    }
 }
 
 impl Receipt {
@@ -273,8 +185,16 @@ impl TransferResult {
             return Ok(Some(Verdict::LimitExceeded));
         }
         let parameters = &verifier.get_parameters();
-        let verdict = IdUse::new(applied, receipt.header.timestamp_ms, submitted)
-            .classify_payment(claim, None, parameters);
+        let timestamp_ms = receipt.header.timestamp_ms;
+        // This answer is about the content. `classify_payment` tells whether it is the caller's payment.
+        let verdict = IdUse::new(applied, timestamp_ms, submitted)
+            .classify_payment(claim, None, parameters)
+            .unwrap_or(
+                match timestamp_ms < compute_implied_date_ms(claim.expires_at_ms, parameters) {
+                    true => Verdict::Duplicate,
+                    false => Verdict::Finalized,
+                },
+            );
         if verdict == Verdict::Finalized
             || receipt.proves_only_use(applied, verifier)
             || receipt.decides_claim(applied, claim, parameters)

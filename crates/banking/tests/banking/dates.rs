@@ -1,0 +1,212 @@
+//! Which receipts confirm a row whose reference recurs, or whose expiry has changed.
+
+use delmora_banking::range::Range;
+use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_member};
+use delmora_banking::results::Summary;
+use delmora_banking::row_result::RowStatus::*;
+use delmora_banking::status::look_up_rows;
+use delmora_banking::submit::submit_rows;
+use delmora_banking::time::TimeMs;
+use delmora_client::{Error, Resolution, compute_dated_deadline_ms};
+use delmora_types::Slot;
+
+use super::fixture::*;
+use super::*;
+
+const SWEEP: &str = "id,creditor_member,amount,currency\nSWEEP,1,5,EUR\n";
+const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: u64 = 24 * HOUR_MS;
+
+fn parse_file(
+    fixture: &Fixture,
+    text: &str,
+    date_ms: Option<u64>,
+    previous_date_ms: Option<u64>,
+) -> TransferFile {
+    let options = InputOptions {
+        date_ms,
+        previous_date_ms,
+        ..get_default_options()
+    };
+    TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options).unwrap()
+}
+
+async fn submit_text(
+    fixture: &Fixture,
+    text: &str,
+    date_ms: u64,
+    previous_date_ms: Option<u64>,
+) -> anyhow::Result<Summary> {
+    let rows = parse_file(fixture, text, Some(date_ms), previous_date_ms).rows;
+    submit_rows(&fixture.network, &rows, None, fixture.create_writer()).await
+}
+
+fn format_expiry_file(reference: &str, expires_at_ms: impl std::fmt::Display) -> String {
+    format!(
+        "id,creditor_member,expires_at_ms,amount,currency\n{reference},1,{expires_at_ms},5,EUR\n"
+    )
+}
+
+async fn compare_file(
+    fixture: &Fixture,
+    file: &TransferFile,
+    has_unique_ids: bool,
+) -> ComparisonCounts {
+    let (configuration, mut output) = (fixture.network.get_configuration(), Vec::new());
+    let mut comparison =
+        Comparison::new(&configuration, file, MemberId(0), false, &mut output).unwrap();
+    comparison.has_unique_ids = has_unique_ids;
+    let range = Range {
+        from_slot: Some(Slot(1)),
+        ..Range::default()
+    };
+    let result = reconcile_member(&fixture.network, MemberId(0), range, Some(comparison)).await;
+    result.unwrap().comparison.unwrap()
+}
+
+/// KB611.
+#[tokio::test]
+async fn a_renewal_does_not_confirm_a_row_of_its_new_date() {
+    let fixture = Fixture::start().await;
+    let today_ms = fixture.get_date_ms(0) - HOUR_MS;
+    let old_ms = today_ms - 4 * DAY_MS;
+    assert_counts(
+        submit_text(&fixture, SWEEP, today_ms - DAY_MS, None).await,
+        &[(Finalized, 1)],
+    );
+    let text = format!(
+        "id,date,creditor_member,amount,currency\nINV-1,{},1,7,EUR\nSWEEP,{},1,5,EUR\n",
+        TimeMs(old_ms),
+        TimeMs(today_ms)
+    );
+    assert_counts(
+        submit_text(&fixture, &text, today_ms, Some(old_ms)).await,
+        &[(Finalized, 1), (PaidBeforeDate, 1)],
+    );
+}
+
+/// KB10.
+#[tokio::test]
+async fn a_payment_of_a_later_date_confirms_neither_an_earlier_row_nor_its_renewal() {
+    let mut fixture = Fixture::start().await;
+    let today_ms = fixture.get_date_ms(0) - HOUR_MS;
+    let old_ms = today_ms - DAY_MS;
+    assert_counts(
+        submit_text(&fixture, SWEEP, today_ms, None).await,
+        &[(Finalized, 1)],
+    );
+    for (date_ms, previous_date_ms) in [(old_ms, None), (today_ms, Some(old_ms))] {
+        let summary = submit_text(&fixture, SWEEP, date_ms, previous_date_ms).await;
+        let summary = assert_counts(summary, &[(Indeterminate, 1)]);
+        for expected in ["If that was this row", "If it was another payment"] {
+            assert!(summary.details[0].contains(expected), "{summary}");
+        }
+    }
+    let file = parse_file(&fixture, SWEEP, Some(old_ms), None);
+    assert_eq!(compare_file(&fixture, &file, false).await.different, 1);
+
+    // A renewal of release 0.5.0 has the same bytes.
+    fixture.network.client_config.has_unique_ids = true;
+    let summary = submit_text(&fixture, SWEEP, today_ms, Some(old_ms)).await;
+    assert_counts(summary, &[(AlreadyFinalized, 1)]);
+    assert_eq!(compare_file(&fixture, &file, true).await.matched, 1);
+}
+
+/// KB10.
+#[tokio::test]
+async fn a_renewal_confirms_its_own_row_and_no_row_of_its_new_date() {
+    let fixture = Fixture::start().await;
+    let today_ms = fixture.get_date_ms(0) - HOUR_MS;
+    let old_ms = today_ms - 4 * DAY_MS;
+    assert_counts(
+        submit_text(&fixture, SWEEP, today_ms, Some(old_ms)).await,
+        &[(Finalized, 1)],
+    );
+    for (date_ms, expected) in [
+        (old_ms, AlreadyFinalized),
+        (old_ms - DAY_MS, Indeterminate),
+        (today_ms, Indeterminate),
+    ] {
+        assert_counts(
+            submit_text(&fixture, SWEEP, date_ms, None).await,
+            &[(expected, 1)],
+        );
+    }
+}
+
+/// KB509.
+#[tokio::test]
+async fn a_late_payment_of_yesterday_does_not_finalize_a_plain_submission_of_today() {
+    let fixture = Fixture::start().await;
+    let (client, today_ms) = (
+        fixture.network.start_client().unwrap(),
+        fixture.get_date_ms(0) - HOUR_MS,
+    );
+    let submit_date = async |date_ms| {
+        let rows = parse_file(&fixture, SWEEP, Some(date_ms), None).rows;
+        let secret_key = &fixture.network.member_keys[0].secret_key;
+        (client.submit_body(&rows[0].unsigned.as_ref().to_body(), secret_key)).await
+    };
+    let result = submit_date(today_ms - DAY_MS).await;
+    assert!(matches!(result, Ok(Resolution::Finalized(_))), "{result:?}");
+    let result = submit_date(today_ms).await;
+    assert!(
+        matches!(result, Err(Error::Indeterminate { .. })),
+        "{result:?}"
+    );
+}
+
+/// KB510. The second expiry is the deadline of the previous day.
+#[tokio::test]
+async fn a_paid_row_whose_expiry_is_removed_or_raised_is_not_reported_unpaid() {
+    let fixture = Fixture::start().await;
+    let today_ms = fixture.get_date_ms(0) - HOUR_MS;
+    let parameters = fixture.mock.keys.genesis.get_parameters();
+    let earlier_deadline_ms = compute_dated_deadline_ms(today_ms - DAY_MS, parameters);
+    for (reference, expiry_ms) in [("A", today_ms + 2 * HOUR_MS), ("B", earlier_deadline_ms)] {
+        for (expiry, expected) in [
+            (expiry_ms.to_string(), Finalized),
+            (expiry_ms.to_string(), AlreadyFinalized),
+            (String::new(), Indeterminate),
+            ((expiry_ms + 60_000).to_string(), Indeterminate),
+        ] {
+            let text = format_expiry_file(reference, expiry);
+            assert_counts(
+                submit_text(&fixture, &text, today_ms, None).await,
+                &[(expected, 1)],
+            );
+        }
+    }
+}
+
+/// KB613.
+#[tokio::test]
+async fn an_expiry_beyond_the_window_is_refused_and_does_not_make_a_paid_row_unpaid() {
+    let fixture = Fixture::start().await;
+    let date_ms = fixture.get_date_ms(0);
+    let text = format_expiry_file("A", date_ms + 7 * DAY_MS);
+    let options = InputOptions {
+        is_submission: true,
+        ..get_default_options()
+    };
+    let error = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options);
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .contains("line 2: expires_at_ms")
+    );
+
+    // Release 0.5.0 paid it under the deadline of its date.
+    assert_counts(
+        submit_text(&fixture, &text, date_ms, None).await,
+        &[(Finalized, 1)],
+    );
+    for (date_ms, expected) in [(Some(date_ms), Finalized), (None, Indeterminate)] {
+        let file = parse_file(&fixture, &text, date_ms, None);
+        let summary = look_up_rows(&fixture.network, &file.rows, fixture.create_writer()).await;
+        assert_counts(summary, &[(expected, 1)]);
+        let counts = compare_file(&fixture, &file, false).await;
+        assert_eq!((counts.missing, counts.extra), (0, 0));
+    }
+}
