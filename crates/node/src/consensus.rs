@@ -27,6 +27,7 @@ use crate::state::{CoreSnapshot, SharedState};
 use crate::thread_load::LoadSampler;
 use crate::wal::WalWriter;
 use crate::watchdog::TaskTimer;
+use crate::witnesses::WitnessWriter;
 
 /// Timers and output get a turn after this many commands.
 const MAX_COMMANDS_PER_TURN: usize = 64;
@@ -37,6 +38,7 @@ const MAX_WAIT_MS: u64 = 1_000;
 /// The destinations of the core's output.
 pub(crate) struct Sinks {
     pub runtime_records: RuntimeRecordFiles,
+    pub witnesses: WitnessWriter,
     pub network: delmora_network::Handle,
     pub wal: WalWriter,
     pub jobs: JobPool,
@@ -232,6 +234,7 @@ impl ConsensusLoop {
         } = output;
         if let Some(record) = runtime_record {
             self.sinks.runtime_records.write_record(record);
+            self.sinks.witnesses.record_position(record.position);
         }
         let mut outgoing = Vec::new();
         for action in actions {
@@ -352,11 +355,12 @@ impl ConsensusLoop {
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
         self.sinks.runtime_records.restore_deleted_files();
+        self.state.core_activity.lock().record_run(Instant::now());
         let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
         self.replica.handle_input(now, report);
         let report = Input::DiskFailureReported(is_disk_failing(&self.state));
         self.replica.handle_input(now, report);
-        let snapshot = CoreSnapshot::new(&self.replica);
+        let snapshot = CoreSnapshot::new(&self.replica, now);
         if has_become_ready {
             self.is_ready = true;
             self.sinks.api.set_ready();
