@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let xml = message.extract_document(0).write_xml();
     let delivered = Message::parse_bytes(xml.as_bytes()).unwrap();
     assert_eq!(delivered.rejection, None, "{xml}");
-    assert!(message.has_same_transaction(0, &delivered), "{xml}");
+    assert!(message.has_same_values(0, &delivered), "{xml}");
     assert_eq!(delivered.transactions[0].reference, transaction.reference);
     assert_eq!(delivered.transactions[0].amount, transaction.amount);
 

@@ -47,7 +47,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(message) = Message::parse_bytes(input) {
         if message.get_kind().is_payment() && message.rejection.is_none() {
             let paid = parse_valid(&message.extract_document(0).write_xml());
-            assert!(message.has_same_transaction(0, &paid));
+            assert!(message.has_same_values(0, &paid));
         }
         check_message(message);
     }

@@ -190,7 +190,7 @@ impl Pool {
                 ))),
             }
         };
-        (self.read_with_failover(REQUEST_TIMEOUT, |endpoint| request_proofs(endpoint)))
+        (self.read_with_failover(REQUEST_TIMEOUT, request_proofs))
             .await
             .map(drop)
     }

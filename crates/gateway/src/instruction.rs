@@ -5,12 +5,16 @@ use std::collections::HashMap;
 use delmora_client::make_dated_id;
 use delmora_client::reference::derive_reference_id;
 use delmora_iso20022::{Message, Reason, ReasonCode, Transaction};
-use delmora_types::MemberId;
+use delmora_types::{MemberId, TransferKey};
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 
 use crate::directory::Directory;
+
+/// 2032-01-01. One in 64 references of 32 hexadecimal digits reads as a UUIDv7. From this time on it is hashed,
+/// whereas release 0.5.0 can pay or reject an earlier one as a dated id. This is a stored format.
+const MIN_HASHED_TIME_MS: u64 = 1_956_528_000_000;
 
 /// Returns midnight UTC of `date`, or 0 before 1970.
 pub(crate) fn convert_date(date: Date) -> u64 {
@@ -39,7 +43,13 @@ pub(crate) fn derive_id(
     let reference = transaction.reference.as_ref()?;
     Some(match transaction.settlement_date {
         Some(date) if is_dated(date) => make_dated_id(convert_date(date), reference),
-        _ => derive_reference_id(reference),
+        _ => {
+            let (debtor_member, id) = (MemberId(0), derive_reference_id(reference));
+            match (TransferKey { debtor_member, id }).get_time_ms() {
+                Some(MIN_HASHED_TIME_MS..) => derive_reference_id(&format!("uuid:{reference}")),
+                _ => id,
+            }
+        }
     })
 }
 
@@ -49,7 +59,7 @@ pub(crate) fn check_ids(message: &Message, dated_ids_from: Option<Date>) -> Resu
     if let Some(reason) = message
         .rejection
         .as_ref()
-        .filter(|_| !message.has_certain_references())
+        .filter(|_| !message.has_certain_references(dated_ids_from.is_some()))
     {
         return Err(reason.clone());
     }

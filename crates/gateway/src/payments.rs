@@ -10,7 +10,7 @@ use delmora_client::{Error, Finality, Lookup, PaymentStatus, Resolution};
 use delmora_iso20022::{Message, Reason, ReasonCode, Status};
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{IdKind, Transfer, TransferBody, TransferKey};
+use delmora_types::{IdKind, TransferBody, TransferKey};
 use futures_util::future::BoxFuture;
 use jiff::civil::Date;
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout_at};
 use uuid::Uuid;
 
+use self::comparison::{Comparison, IdUse};
 use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::Gateway;
@@ -25,10 +26,12 @@ use crate::http_error::HttpError;
 use crate::instruction::{check_ids, convert_date, list_instructions, resolve_creditor};
 use crate::source::MessageSource;
 use crate::statuses::{
-    report_cancelled, report_expired, report_limit_exceeded, report_other_use, report_pending,
-    report_settled,
+    describe_other_use, report_cancelled, report_expired, report_limit_exceeded, report_pending,
+    report_settled, report_uncompared,
 };
 use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
+
+pub(crate) mod comparison;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A payment waits at least this long for its date's marker and for a current directory, whatever its `timeout_ms`.
@@ -82,52 +85,30 @@ impl OpenMessage {
 
     /// Decides the transactions whose ids other bodies have used. Such a body is the same payment if it has the
     /// transaction's values, although its group header or its keys differ.
-    async fn compare_uses(&self, uses: Vec<(usize, Transfer, Finality)>) {
+    async fn compare_uses(&self, uses: Vec<IdUse>) {
         if uses.is_empty() {
             return;
         }
-        let message = self.source.parse_message().expect("it was parsed before");
-        let bodies = Vec::from_iter(
-            uses.iter()
-                .map(|(_, transfer, _)| transfer.as_ref().to_body()),
-        );
-        let results = self.gateway.decrypt_bodies(&Vec::from_iter(&bodies)).await;
-        let directory = self.gateway.get_directory();
-        for (position, ((index, _, finality), body)) in uses.iter().zip(&bodies).enumerate() {
-            let report_unknown = |cause: String| {
-                report_pending(format!(
-                    "the id was paid in slot {}, but the content cannot be compared: {cause}",
-                    finality.slot
-                ))
-            };
-            // The paid agent may be in the group header, under any of its ids, or have moved to another member.
-            let agent = &message.transactions[*index].creditor_agent;
-            let has_same_creditor = |paid: &Message| {
-                agent.ids == paid.transactions[0].creditor_agent.ids
-                    || directory.resolve_agent(agent, ReasonCode::InvalidCreditorAgent)
-                        == Ok(body.creditor_member)
-            };
-            let status = match results.as_ref().map(|results| &results[position]) {
-                Ok(Ok(paid))
-                    if message.has_same_transaction(*index, paid) && has_same_creditor(paid) =>
-                {
-                    report_settled(body, finality)
-                }
-                Ok(Ok(_) | Err(DetailsError::Absent)) => report_other_use(body, finality),
-                Ok(Err(error)) => report_unknown(error.to_string()),
-                Err(error) => report_unknown(error.to_string()),
+        let comparisons = self.compare_payments(&uses).await;
+        for ((index, transfer, finality), comparison) in uses.iter().zip(comparisons) {
+            let body = transfer.as_ref().to_body();
+            let status = match comparison {
+                Comparison::Equal => report_settled(&body, finality),
+                Comparison::Different => Status::Rejected(describe_other_use(&body, finality)),
+                Comparison::Unknown(cause) => report_uncompared(finality, &cause),
             };
             self.set_status(*index, status);
         }
     }
 
+    async fn compare_payments(&self, uses: &[IdUse]) -> Vec<Comparison> {
+        let message = self.source.parse_message().expect("it was parsed before");
+        self.gateway.compare_payments(&message, uses).await
+    }
+
     /// Rejects the transactions that were over the cap, except those that `--retry-refused` has paid since.
-    async fn find_retries(
-        &self,
-        refused: Vec<(usize, TransferKey)>,
-    ) -> Vec<(usize, Transfer, Finality)> {
+    async fn find_retries(&self, refused: Vec<(usize, TransferKey)>) -> Vec<IdUse> {
         let keys = Vec::from_iter(refused.iter().map(|(_, key)| *key));
-        // The refusal is proved, also if the lookup fails.
         let mut lookups = (self.gateway.client.look_up_transfers(&keys).await)
             .unwrap_or_default()
             .into_iter();
@@ -137,7 +118,14 @@ impl OpenMessage {
                 Some(Lookup::Finalized { transfer, finality }) => {
                     uses.push((index, transfer, *finality))
                 }
-                _ => self.set_status(index, report_limit_exceeded()),
+                Some(Lookup::LimitExceeded { .. } | Lookup::Cancelled { .. }) => {
+                    self.set_status(index, report_limit_exceeded())
+                }
+                _ => {
+                    let cause =
+                        "it was over the net debit cap, but the state of its retry is not known";
+                    self.set_status(index, report_pending(cause))
+                }
             }
         }
         uses

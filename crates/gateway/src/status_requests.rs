@@ -3,29 +3,55 @@
 use std::collections::{BTreeSet, HashMap};
 
 use delmora_client::{Error, Finality, Lookup};
-use delmora_iso20022::{Message, Status};
+use delmora_iso20022::{Agent, Message, ReasonCode, Status};
 use delmora_types::TransferBody;
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, timeout_at};
 
 use crate::details::{DetailsError, get_amount};
+use crate::directory::Directory;
 use crate::gateway::Gateway;
 use crate::instruction::derive_id;
-use crate::statuses::{
-    report_cancelled, report_expired, report_limit_exceeded, report_other_use, report_pending,
-    report_settled,
-};
+use crate::payments::comparison::{is_date_at, is_same_identifier};
+use crate::statuses::{report_cancelled, report_limit_exceeded, report_pending, report_settled};
 
 /// Returns the status of transaction `index` of `request`, whose id has paid `body` with the message `paid`.
 /// The request may be about another payment with that id, which was rejected.
 fn report_paid(
-    request: &Message,
-    index: usize,
-    body: &TransferBody,
-    finality: &Finality,
+    directory: &Directory,
+    (request, index): (&Message, usize),
+    (body, finality): (&TransferBody, &Finality),
     paid: Result<Message, DetailsError>,
 ) -> Status {
-    let cause = match paid.map(|paid| request.find_contradiction(index, &paid)) {
+    let find_contradiction = |paid: Message| {
+        let (stated, others) = (&request.transactions[index], &paid.transactions[0]);
+        // An agent outside the directory can be the clearing system, to which the request is addressed.
+        let is_other_member = |agent: &Agent, paid_agent: &Agent, member| {
+            agent.ids != paid_agent.ids
+                && (directory.resolve_agent(agent, ReasonCode::Narrative))
+                    .is_ok_and(|found| found != member)
+        };
+        if is_other_member(
+            &stated.debtor_agent,
+            &others.debtor_agent,
+            body.debtor_member,
+        ) {
+            return Some("InstgAgt".into());
+        }
+        if is_other_member(
+            &stated.creditor_agent,
+            &others.creditor_agent,
+            body.creditor_member,
+        ) {
+            return Some("InstdAgt".into());
+        }
+        let is_paid_date = |date| match others.settlement_date {
+            Some(paid_date) => date == paid_date,
+            None => is_date_at(date, finality.receipt.header.timestamp_ms),
+        };
+        request.find_contradiction(index, &paid, is_same_identifier, is_paid_date)
+    };
+    let cause = match paid.map(find_contradiction) {
         Ok(None) => return report_settled(body, finality),
         Ok(Some(name)) => format!("that payment has another {name}"),
         Err(error) => error.to_string(),
@@ -75,7 +101,7 @@ impl Gateway {
             }
             statuses.push(report_pending(
                 match derive_id(transaction, |date| self.uses_dated_ids(date)) {
-                    None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId",
+                    None => "the request has no OrgnlUETR, OrgnlTxId or OrgnlEndToEndId, or needs its own OrgnlGrpInf",
                     Some(_)
                         if dated_ids_from.is_some() && transaction.settlement_date.is_none() =>
                     {
@@ -93,20 +119,18 @@ impl Gateway {
         let visit_lookup = |position: usize, lookup| {
             statuses[indexes[position]] = match lookup {
                 Lookup::Finalized { transfer, finality } => {
-                    payments.push((indexes[position], transfer.as_ref().to_body(), finality));
+                    payments.push((indexes[position], transfer, *finality));
                     return Ok(());
                 }
-                Lookup::OtherUse { transfer, finality } => {
-                    report_other_use(&transfer.as_ref().to_body(), &finality)
-                }
+                Lookup::OtherUse { .. } => report_pending(
+                    "a marker has used the id; send the payment again for its status",
+                ),
                 Lookup::Cancelled { .. } => report_cancelled(),
                 Lookup::LimitExceeded { .. } => report_limit_exceeded(),
-                // Until the date has a marker, another gateway may pay it under a permanent id.
-                Lookup::Expired { is_final: true }
-                    if get_agreement(indexes[position]).is_some() =>
-                {
-                    report_expired()
-                }
+                // The payment may be paid under another identifier or date than the request states.
+                Lookup::Expired { is_final: true } => report_pending(
+                    "the id that this request names has expired unused; send the payment again for its status",
+                ),
                 Lookup::Indeterminate { reason } => report_pending(reason),
                 Lookup::Pending => report_pending("a validator holds the payment"),
                 Lookup::Unknown | Lookup::Expired { .. } => report_pending(
@@ -117,11 +141,15 @@ impl Gateway {
         };
         // A failure leaves the remaining statuses pending.
         _ = timeout_at(deadline, self.client.visit_lookups(&keys, visit_lookup)).await;
-        let bodies = Vec::from_iter(payments.iter().map(|(_, body, _)| body));
-        if let Ok(messages) = self.decrypt_bodies(&bodies).await {
-            for ((index, body, finality), paid) in payments.iter().zip(messages) {
-                statuses[*index] = report_paid(message, *index, body, finality, paid);
-            }
+        let directory = self.get_directory();
+        let results = self.map_details(&payments, |(index, _, finality), body, paid| {
+            (
+                *index,
+                report_paid(&directory, (message, *index), (body, finality), paid),
+            )
+        });
+        for (index, status) in results.await.unwrap_or_default() {
+            statuses[index] = status;
         }
         statuses
     }

@@ -29,13 +29,20 @@ pub(crate) fn report_pending(cause: impl ToString) -> Status {
     Status::Pending(Reason::new(ReasonCode::Narrative, cause))
 }
 
-pub(crate) fn report_other_use(body: &TransferBody, finality: &Finality) -> Status {
+pub(crate) fn report_uncompared(finality: &Finality, cause: &str) -> Status {
+    report_pending(format!(
+        "the id was paid in slot {}, but the content cannot be compared: {cause}",
+        finality.slot
+    ))
+}
+
+pub(crate) fn describe_other_use(body: &TransferBody, finality: &Finality) -> Reason {
     let (amount, slot) = (get_amount(body).format_decimal(), finality.slot);
     let text = format!(
-        "the id was used with other content in slot {slot}, which paid {} {amount} to member {}",
+        "the id was used with other content in slot {slot}, which paid {} {amount} to member {}; if this is a resend of that payment, do not pay it under a new id",
         body.currency, body.creditor_member
     );
-    Status::Rejected(Reason::new(ReasonCode::Duplication, text))
+    Reason::new(ReasonCode::Duplication, text)
 }
 
 pub(crate) fn report_cancelled() -> Status {
@@ -53,6 +60,6 @@ pub(crate) fn report_limit_exceeded() -> Status {
 pub(crate) fn report_expired() -> Status {
     Status::Rejected(Reason::new(
         ReasonCode::InvalidDate,
-        "the period in which its dated id is valid has ended",
+        "the period in which its dated id is valid has ended; a reference that reads as a UUIDv7 is such an id",
     ))
 }

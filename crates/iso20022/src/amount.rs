@@ -22,7 +22,7 @@ impl<'a> Decimal<'a> {
         let (integer, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
         let mut digits = integer.bytes().chain(fraction.bytes()).peekable();
         (digits.peek().is_some() && digits.all(|byte| byte.is_ascii_digit())).then(|| Self {
-            is_negative: text.starts_with('-'),
+            is_negative: text.starts_with('-') && unsigned.contains(|digit| digit > '0'),
             integer_digits: integer.trim_start_matches('0'),
             fraction_digits: fraction.trim_end_matches('0'),
         })

@@ -1,26 +1,46 @@
 //! Decides which payment a transaction is about.
 
-use crate::amount::{CURRENCY_ATTRIBUTE, Decimal};
-use crate::element::{Element, trim_white_space};
+use jiff::civil::Date;
+
+use crate::amount::Amount;
+use crate::canonical::build_canonical;
+use crate::element::Element;
 use crate::grammar::ElementType;
 use crate::plain::format_uetr;
-use crate::transaction::{NOT_PROVIDED, list_agent_ids};
+use crate::transaction::{find_identifier, list_agent_ids};
 use crate::{Message, MessageKind};
 
-/// Compares values, so that the spelling of an amount and surrounding white space do not count.
-fn has_equal_values(left: &Element, right: &Element) -> bool {
-    let has_equal_text = match (
-        left.get_attribute(CURRENCY_ATTRIBUTE),
-        Decimal::parse_text(&left.text),
-    ) {
-        (Some(_), Some(amount)) => Some(amount) == Decimal::parse_text(&right.text),
-        _ => trim_white_space(&left.text) == trim_white_space(&right.text),
-    };
-    has_equal_text
-        && (&left.name, &left.attributes, left.children.len())
-            == (&right.name, &right.attributes, right.children.len())
-        && (left.children.iter().zip(&right.children))
-            .all(|(left, right)| has_equal_values(left, right))
+/// The elements that name a payment, its date and its two members. The gateway compares what they mean.
+const NAMING_ELEMENTS: [&str; 10] = [
+    "UETR",
+    "TxId",
+    "EndToEndId",
+    "RtrId",
+    "OrgnlUETR",
+    "OrgnlTxId",
+    "OrgnlEndToEndId",
+    "IntrBkSttlmDt",
+    "InstgAgt",
+    "InstdAgt",
+];
+/// The other elements that a message may state once for all its transactions. A resend may have another group.
+const GROUP_ELEMENTS: [&str; 3] = ["PmtTpInf", "OrgnlGrpInf", "RtrRsnInf"];
+/// The original groups of a pacs.028 that are compared with each payment.
+const MAX_GROUP_COUNT: usize = 16;
+
+/// What names a transaction. For a return and a pacs.028, the first three are those of the original payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identifiers<'a> {
+    /// The `UETR`.
+    pub uetr: Option<&'a str>,
+    /// The `TxId`.
+    pub transaction_id: Option<&'a str>,
+    /// The `EndToEndId`.
+    pub end_to_end_id: Option<&'a str>,
+    /// The `RtrId` of a return.
+    pub return_id: Option<&'a str>,
+    /// The ids of `DbtrAcct` and `CdtrAcct` of a pacs.008.
+    pub accounts: [Option<&'a str>; 2],
 }
 
 fn has_known_children(element: &Element, element_type: Option<&ElementType>) -> bool {
@@ -29,22 +49,82 @@ fn has_known_children(element: &Element, element_type: Option<&ElementType>) -> 
     })
 }
 
+/// Returns whether the canonical `element` has each value of the canonical `stated`, in its order.
+fn has_stated_values(element: &Element, stated: &Element) -> bool {
+    // Only some messages wrap a party in `Pty`.
+    fn get_party(element: &Element) -> &Element {
+        element.find_element("Pty").unwrap_or(element)
+    }
+    let (element, stated) = (get_party(element), get_party(stated));
+    if matches!(&*stated.name, "DbtrAgt" | "CdtrAgt") {
+        let (ids, stated_ids) = (list_agent_ids(element), list_agent_ids(stated));
+        if !stated_ids.is_empty() {
+            return stated_ids.iter().any(|id| ids.contains(id));
+        }
+    }
+    let mut children = element.children.iter();
+    (&element.text, &element.attributes) == (&stated.text, &stated.attributes)
+        && stated.children.iter().all(|stated| {
+            children.any(|child| child.name == stated.name && has_stated_values(child, stated))
+        })
+}
+
 impl Message {
-    fn find_uetr(&self, index: usize) -> Option<&str> {
-        let element = self.get_element(index);
-        element.find_text(self.get_kind().get_identifier_paths(element)[3])
+    fn get_body_type(&self) -> Option<&'static ElementType> {
+        let document = self.get_document();
+        document.get_type().find_child(&document.get_body().name)
     }
 
-    /// Returns whether no error can have hidden a transaction or changed its reference. Otherwise a corrected
-    /// form of this payment may be paid under another id, so it must get no status.
-    pub fn has_certain_references(&self) -> bool {
+    fn get_transaction_type(&self) -> Option<&'static ElementType> {
+        (self.get_body_type()?).find_child(self.get_kind().get_transaction_name())
+    }
+
+    fn build_canonical_transaction(&self, index: usize) -> Element {
+        build_canonical(self.get_element(index), self.get_transaction_type())
+    }
+
+    /// Returns the identifiers that transaction `index` states. `NOTPROVIDED` and empty text are none.
+    pub fn get_identifiers(&self, index: usize) -> Identifiers<'_> {
+        let element = self.get_element(index);
+        let paths = match self.get_kind() {
+            MessageKind::CreditTransfer => ["PmtId/UETR", "PmtId/TxId", "PmtId/EndToEndId"],
+            _ => ["OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId"],
+        };
+        let [uetr, transaction_id, end_to_end_id] =
+            paths.map(|path| find_identifier(element, &[path]));
+        let find_account =
+            |name| find_identifier(element.find_element(name)?, &["Id/IBAN", "Id/Othr/Id"]);
+        Identifiers {
+            uetr,
+            transaction_id,
+            end_to_end_id,
+            return_id: find_identifier(element, &["RtrId"]),
+            accounts: ["DbtrAcct", "CdtrAcct"].map(find_account),
+        }
+    }
+
+    /// Returns what the returns of one payment may add up to, as return `index` states it: the original
+    /// amount, and its own `CompstnAmt` in that currency.
+    pub fn find_return_limit(&self, index: usize) -> Option<Amount> {
+        let find_amount =
+            |path| Amount::from_element(self.get_element(index).find_element(path)?).ok();
+        let mut limit = find_amount("OrgnlIntrBkSttlmAmt")
+            .or_else(|| find_amount("OrgnlTxRef/IntrBkSttlmAmt"))?;
+        if let Some(added) = find_amount("CompstnAmt")
+            && added.currency == limit.currency
+        {
+            limit.amount_minor = limit.amount_minor.saturating_add(added.amount_minor);
+        }
+        Some(limit)
+    }
+
+    /// Returns whether no error can have hidden a transaction or changed its reference, or with `needs_dates`
+    /// its date. Otherwise a corrected form may be paid under another id, so this one must get no status.
+    pub fn has_certain_references(&self, needs_dates: bool) -> bool {
         if self.rejection.is_none() {
             return true;
         }
-        let (kind, body) = (self.get_kind(), self.get_document().get_body());
-        let body_type = self.get_document().get_type().find_child(&body.name);
-        let transaction_type =
-            body_type.and_then(|parent| parent.find_child(kind.get_transaction_name()));
+        let (kind, transaction_type) = (self.get_kind(), self.get_transaction_type());
         let is_certain = |index| {
             let element = self.get_element(index);
             let has_known_names = has_known_children(element, transaction_type)
@@ -57,92 +137,133 @@ impl Message {
                         )
                     },
                 );
-            match self.find_uetr(index).map(format_uetr) {
-                Some(Some(_)) => kind == MessageKind::CreditTransfer || has_known_names,
+            let uetr = element.find_text(kind.get_identifier_paths(element)[3]);
+            match uetr.map(format_uetr) {
+                Some(Some(_)) => {
+                    kind == MessageKind::CreditTransfer && !needs_dates || has_known_names
+                }
                 Some(None) => false,
                 None => has_known_names,
             }
         };
-        has_known_children(body, body_type)
+        has_known_children(self.get_document().get_body(), self.get_body_type())
             && !self.transactions.is_empty()
             && (0..self.transactions.len()).all(is_certain)
     }
 
-    /// Returns whether transaction `index` has the values of the one of `paid`, whatever their group headers are.
-    /// The same UETR may come with another date, whereas another reference may recur in each period.
-    pub fn has_same_transaction(&self, index: usize, paid: &Self) -> bool {
-        let [own, others] = [self.get_element(index), paid.get_element(0)].map(|element| {
-            Vec::from_iter(
-                element
-                    .children
-                    .iter()
-                    .filter(|child| child.name != "IntrBkSttlmDt"),
-            )
+    /// Returns whether transaction `index` has the values of the one of `paid`, in any spelling and in any
+    /// group. The caller compares their [`Identifiers`], settlement dates and creditor agents.
+    pub fn has_same_values(&self, index: usize, paid: &Self) -> bool {
+        let mut pair = [
+            self.build_canonical_transaction(index),
+            paid.build_canonical_transaction(0),
+        ];
+        let inherited = GROUP_ELEMENTS.map(|name| {
+            (pair.iter().any(|side| side.find_element(name).is_none())).then_some(name)
         });
-        let has_same_date =
-            self.transactions[index].settlement_date == paid.transactions[0].settlement_date;
-        (has_same_date || self.find_uetr(index).is_some())
-            && own.len() == others.len()
-            && own
-                .iter()
-                .zip(others)
-                .all(|(left, right)| has_equal_values(left, right))
+        for side in &mut pair {
+            let is_compared = |child: &Element| {
+                !NAMING_ELEMENTS.contains(&&*child.name) && !inherited.contains(&Some(&child.name))
+            };
+            side.children.retain_mut(|child| {
+                if child.name != "PmtId" {
+                    return is_compared(child);
+                }
+                child.children.retain(is_compared);
+                !child.children.is_empty()
+            });
+        }
+        pair[0] == pair[1]
     }
 
-    /// Returns the name of an element for which transaction `index` of this pacs.028 states another value than
-    /// the one of `paid`.
-    pub fn find_contradiction(&self, index: usize, paid: &Self) -> Option<&'static str> {
-        let (stated, element) = (self.get_element(index), paid.get_element(0));
-        let names = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId"];
-        let identifiers = names
-            .into_iter()
-            .zip(paid.get_kind().get_identifier_paths(element))
-            .map(|(name, path)| {
-                let values = stated.find_text(name).zip(element.find_text(path));
-                (
-                    name,
-                    values.is_some_and(|(stated, value)| {
-                        ![value.trim(), NOT_PROVIDED].contains(&stated.trim())
-                    }),
-                )
-            });
-        let find_pair = |name| {
-            Some((
-                stated.find_element("OrgnlTxRef")?.find_element(name)?,
-                element.find_element(name)?,
-            ))
+    /// Returns whether transaction `index` of this pacs.028 names only other messages than `paid`.
+    fn names_other_message(&self, index: usize, paid: &Self) -> bool {
+        let paid_id = find_identifier(paid.get_document().get_body(), &["GrpHdr/MsgId"]);
+        let groups = match self.get_element(index).find_element("OrgnlGrpInf") {
+            Some(group) => std::slice::from_ref(group),
+            None => &self.get_document().get_body().children[1..self.transactions[0].child_index],
         };
-        let agents = ["DbtrAgt", "CdtrAgt"].map(|name| {
-            let ids = find_pair(name).map(|(stated, agent)| [stated, agent].map(list_agent_ids));
-            (
-                name,
-                ids.is_some_and(|[stated, ids]| {
-                    !stated.is_empty() && !stated.iter().any(|id| ids.contains(id))
-                }),
-            )
-        });
-        let accounts = ["DbtrAcct", "CdtrAcct"].map(|name| {
-            let ids = find_pair(name).and_then(|(stated, account)| {
-                stated.find_element("Id").zip(account.find_element("Id"))
-            });
-            (
-                name,
-                ids.is_some_and(|(stated, id)| !has_equal_values(stated, id)),
-            )
-        });
+        let mut ids = groups.iter().take(MAX_GROUP_COUNT);
+        !groups.is_empty()
+            && !ids.any(|group| [None, paid_id].contains(&find_identifier(group, &["OrgnlMsgId"])))
+    }
+
+    /// Returns the name of an element for which transaction `index` of this valid pacs.028 states a value that
+    /// the one of `paid` lacks. `is_paid_date` judges its date. The caller compares the two members.
+    pub fn find_contradiction(
+        &self,
+        index: usize,
+        paid: &Self,
+        is_same_identifier: impl Fn(&str, &str) -> bool,
+        is_paid_date: impl Fn(Date) -> bool,
+    ) -> Option<String> {
+        let (stated, element) = (
+            self.build_canonical_transaction(index),
+            paid.build_canonical_transaction(0),
+        );
+        let paths = paid.get_kind().get_identifier_paths(&element);
+        for (name, path) in ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId"]
+            .into_iter()
+            .zip(paths)
+        {
+            if let Some(text) = find_identifier(&stated, &[name])
+                && !find_identifier(&element, &[path])
+                    .is_some_and(|id| is_same_identifier(text, id))
+            {
+                return Some(name.into());
+            }
+        }
         let (own, others) = (&self.transactions[index], &paid.transactions[0]);
-        let terms = [
-            (
-                "IntrBkSttlmAmt",
-                own.amount.is_some() && own.amount != others.amount,
-            ),
-            (
-                "IntrBkSttlmDt",
-                (own.settlement_date.zip(others.settlement_date))
-                    .is_some_and(|(left, right)| left != right),
-            ),
+        let has_amount = stated.find_element("OrgnlTxRef/IntrBkSttlmAmt").is_some();
+        if has_amount && own.amount != others.amount {
+            return Some("IntrBkSttlmAmt".into());
+        }
+        if own.settlement_date.is_some_and(|date| !is_paid_date(date)) {
+            return Some("IntrBkSttlmDt".into());
+        }
+        // Another message has a resend, or a second use of the id, which is rejected.
+        let has_period =
+            own.settlement_date.is_some() || stated.find_element("OrgnlUETR").is_some();
+        if !(has_amount && has_period) && self.names_other_message(index, paid) {
+            return Some("OrgnlMsgId".into());
+        }
+
+        let header = paid
+            .get_document()
+            .get_body()
+            .children
+            .first()
+            .map(|header| {
+                let header_type = paid
+                    .get_body_type()
+                    .and_then(|body| body.find_child("GrpHdr"));
+                build_canonical(header, header_type)
+            });
+        let parents = [
+            Some(&element),
+            element.find_element("RtrChain"),
+            element.find_element("OrgnlTxRef"),
+            element.find_element("AddtlDtTm"),
+            header.as_ref(),
         ];
-        let mut differences = identifiers.chain(agents).chain(accounts).chain(terms);
-        differences.find_map(|(name, is_different)| is_different.then_some(name))
+        let references = (stated.find_element("OrgnlTxRef").into_iter())
+            .flat_map(|reference| &reference.children);
+        let mut values = references.chain(stated.find_element("AccptncDtTm"));
+        let is_contradiction = |value: &&Element| {
+            let ids = list_agent_ids(value);
+            let is_implied = match &*value.name {
+                "IntrBkSttlmAmt" | "IntrBkSttlmDt" => true,
+                // No pacs.008 has these.
+                "PmtMtd" | "ReqdExctnDt" | "ReqdColltnDt" | "CdtrSchmeId" => true,
+                "DbtrAgt" => (others.debtor_agent.ids.iter()).any(|id| ids.contains(id)),
+                "CdtrAgt" => (others.creditor_agent.ids.iter()).any(|id| ids.contains(id)),
+                _ => false,
+            };
+            let value = value.find_element("InstdAmt").unwrap_or(value);
+            let mut found =
+                (parents.iter()).filter_map(|parent| (*parent)?.find_element(&value.name));
+            !is_implied && !found.any(|element| has_stated_values(element, value))
+        };
+        (values.find(is_contradiction)).map(|value| value.name.to_string())
     }
 }

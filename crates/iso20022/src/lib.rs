@@ -2,6 +2,7 @@
 //! encodes a transaction compactly, and writes pacs.002, camt.054 and camt.053.
 
 mod amount;
+mod canonical;
 pub mod cash_report;
 mod compact;
 mod comparison;
@@ -19,6 +20,7 @@ mod value_codec;
 
 pub use amount::Amount;
 pub use compact::{decode_document, encode_document};
+pub use comparison::Identifiers;
 pub use document::{Document, MessageKind};
 pub use error::{ParseError, Reason, ReasonCode};
 pub use message::{Message, PartySummary};

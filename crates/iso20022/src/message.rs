@@ -7,7 +7,7 @@ use jiff::tz::TimeZone;
 
 use crate::amount::{CURRENCY_ATTRIBUTE, Decimal};
 use crate::element::Element;
-use crate::transaction::TransactionSource;
+use crate::transaction::{GroupDefaults, TransactionSource};
 use crate::{Document, MessageKind, ParseError, Reason, ReasonCode, Transaction};
 
 /// The decimals of `CtrlSum`, which no amount exceeds.
@@ -65,23 +65,15 @@ impl Message {
                 "the message has {count} transactions, expected at most {limit}"
             )));
         }
-        let (header, header_path) = (
-            body.find_element("GrpHdr"),
-            &format!("/Document/{}/GrpHdr", body.name),
-        );
-        let mut groups = body
-            .children
-            .iter()
-            .filter(|child| child.name.starts_with("OrgnlGrpInf"));
-        let original_group = groups.next().filter(|_| groups.next().is_none());
+        // Each transaction copies it, and the name in an invalid message can be long.
+        let body_path = format!("/Document/{:.40}", body.name.as_str());
+        let defaults = &GroupDefaults::read_body(body, &body_path);
         let transactions = elements.zip(1..).map(|((child_index, element), number)| {
             let source = TransactionSource {
                 kind,
                 element,
-                path: format!("/Document/{}/{name}[{number}]", body.name),
-                header,
-                header_path,
-                original_group,
+                path: format!("{body_path}/{name}[{number}]"),
+                defaults,
             };
             source.read_transaction(child_index)
         });

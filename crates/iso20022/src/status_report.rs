@@ -69,35 +69,29 @@ fn build_original_group(name: &'static str, message_id: Option<&str>, definition
     )
 }
 
-/// Returns the elements that identify transaction `index`.
-fn build_transaction(message: &Message, index: usize) -> Element {
-    let (element, body) = (
-        message.get_element(index),
-        message.get_document().get_body(),
-    );
+fn copy_original_group(group: &Element) -> Option<Element> {
+    Some(build_original_group(
+        "OrgnlGrpInf",
+        group.find_text("OrgnlMsgId"),
+        group.find_text("OrgnlMsgNmId")?,
+    ))
+}
+
+/// Returns the elements that identify transaction `index`. `default_group` is the `OrgnlGrpInf` of its message.
+fn build_transaction(message: &Message, index: usize, default_group: &Option<Element>) -> Element {
+    let element = message.get_element(index);
     let [
         instruction_path,
         end_to_end_path,
         transaction_path,
         uetr_path,
     ] = message.get_kind().get_identifier_paths(element);
-    let group = match message.get_kind().is_payment() {
-        true => Some((
-            body.find_text("GrpHdr/MsgId"),
-            message.get_document().get_definition(),
-        )),
-        false => (element.find_element("OrgnlGrpInf").or(body.children.get(1))).and_then(|group| {
-            Some((
-                group.find_text("OrgnlMsgId"),
-                group.find_text("OrgnlMsgNmId")?,
-            ))
-        }),
-    };
+    let group = (element.find_element("OrgnlGrpInf"))
+        .filter(|_| !message.get_kind().is_payment())
+        .map_or_else(|| default_group.clone(), copy_original_group);
     let copy_identifier = |name, path| Element::from_free_text(name, element.find_text(path), 35);
     let children = [
-        group.map(|(message_id, definition)| {
-            build_original_group("OrgnlGrpInf", message_id, definition)
-        }),
+        group,
         copy_identifier("OrgnlInstrId", instruction_path),
         copy_identifier("OrgnlEndToEndId", end_to_end_path),
         copy_identifier("OrgnlTxId", transaction_path),
@@ -170,8 +164,16 @@ impl StatusReport {
         let group = (message.get_kind().is_payment()).then(|| {
             build_original_group("OrgnlGrpInfAndSts", message_id, document.get_definition())
         });
-        let transactions =
-            (0..message.transactions.len()).map(|index| build_transaction(message, index));
+        let default_group = match message.get_kind().is_payment() {
+            true => Some(build_original_group(
+                "OrgnlGrpInf",
+                message_id,
+                document.get_definition(),
+            )),
+            false => (document.get_body().children.get(1)).and_then(copy_original_group),
+        };
+        let transactions = (0..message.transactions.len())
+            .map(|index| build_transaction(message, index, &default_group));
         Self {
             message_id: Uuid::now_v7(),
             group_start: group.map(write_start),

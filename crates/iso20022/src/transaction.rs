@@ -1,5 +1,7 @@
 //! What the ledger needs of one transaction: its reference, date, amount and agents.
 
+use std::fmt::Display;
+
 use delmora_types::currency::check_currency_code;
 use delmora_types::directory::normalize_agent_id;
 use jiff::civil::Date;
@@ -12,6 +14,8 @@ use crate::{Amount, MessageKind, Reason, ReasonCode};
 pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
 /// Separates a return's reference from that of the payment, which the same member may have forwarded.
 const RETURN_PREFIX: &str = "pacs.004:";
+/// More than the 35 characters of any valid part of an agent's id.
+const MAX_AGENT_TEXT_BYTES: usize = 144;
 
 /// The bank on one side of a transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,19 +68,66 @@ impl MessageKind {
     }
 }
 
-/// A transaction's element with the parts of its message that supply defaults.
+/// What a message states for all its transactions. It is read once, and its size is bounded also if it is invalid.
+pub(crate) struct GroupDefaults {
+    settlement_date: Option<Date>,
+    debtor_agent: Option<Agent>,
+    creditor_agent: Option<Agent>,
+    /// Whether the original groups are returns. It is `None` if only some are.
+    is_about_return: Option<bool>,
+}
+
+impl GroupDefaults {
+    pub fn read_body(body: &Element, body_path: &str) -> Self {
+        let header = body.find_element("GrpHdr");
+        let find_agent = |name| read_agent(header?, format_args!("{body_path}/GrpHdr"), name);
+        let mut groups = (body.children.iter())
+            .filter(|child| child.name.starts_with("OrgnlGrpInf"))
+            .map(is_return_group);
+        let is_return = groups.next().unwrap_or(false);
+        Self {
+            settlement_date: header
+                .and_then(|header| parse_date(header.find_text("IntrBkSttlmDt")?)),
+            debtor_agent: find_agent("InstgAgt"),
+            creditor_agent: find_agent("InstdAgt"),
+            is_about_return: groups.all(|other| other == is_return).then_some(is_return),
+        }
+    }
+}
+
+/// A transaction's element with the defaults of its message.
 pub(crate) struct TransactionSource<'a> {
     pub kind: MessageKind,
     pub element: &'a Element,
     pub path: String,
-    pub header: Option<&'a Element>,
-    pub header_path: &'a str,
-    /// The message's only original group, if it states exactly one.
-    pub original_group: Option<&'a Element>,
+    pub defaults: &'a GroupDefaults,
+}
+
+fn is_return_group(group: &Element) -> bool {
+    let definition = group.find_text("OrgnlMsgNmId").unwrap_or_default().trim();
+    (definition.get(..8)).is_some_and(|start| start.eq_ignore_ascii_case("pacs.004"))
+}
+
+/// Returns the first of `paths` below `element` that holds an identifier.
+pub(crate) fn find_identifier<'a>(element: &'a Element, paths: &[&str]) -> Option<&'a str> {
+    let mut texts = paths
+        .iter()
+        .filter_map(|path| Some(element.find_text(path)?.trim()));
+    texts.find(|text| !text.is_empty() && !text.eq_ignore_ascii_case(NOT_PROVIDED))
+}
+
+fn read_agent(parent: &Element, parent_path: impl Display, path: &str) -> Option<Agent> {
+    Some(Agent {
+        ids: list_agent_ids(parent.find_element(path)?),
+        path: format!("{parent_path}/{path}"),
+    })
 }
 
 pub(crate) fn list_agent_ids(agent: &Element) -> Vec<String> {
-    let find_text = |path| Some(agent.find_element("FinInstnId")?.find_text(path)?.trim());
+    let find_text = |path| {
+        let text = agent.find_element("FinInstnId")?.find_text(path)?.trim();
+        Some(&text[..text.floor_char_boundary(MAX_AGENT_TEXT_BYTES)])
+    };
     let system =
         find_text("ClrSysMmbId/ClrSysId/Cd").or_else(|| find_text("ClrSysMmbId/ClrSysId/Prtry"));
     let clearing_id = find_text("ClrSysMmbId/MmbId")
@@ -89,25 +140,17 @@ pub(crate) fn list_agent_ids(agent: &Element) -> Vec<String> {
 }
 
 impl TransactionSource<'_> {
-    /// Returns the first of `paths` that holds an identifier.
     fn find_identifier(&self, paths: &[&str]) -> Option<&str> {
-        let mut texts = paths
-            .iter()
-            .filter_map(|path| Some(self.element.find_text(path)?.trim()));
-        texts.find(|text| !text.is_empty() && !text.eq_ignore_ascii_case(NOT_PROVIDED))
+        find_identifier(self.element, paths)
     }
 
-    fn is_about_return(&self) -> bool {
-        let group = self
-            .element
-            .find_element("OrgnlGrpInf")
-            .or(self.original_group);
-        let definition = group.and_then(|group| group.find_text("OrgnlMsgNmId"));
+    fn is_about_return(&self) -> Option<bool> {
         match self.kind {
-            MessageKind::CreditTransfer => false,
-            MessageKind::Return => true,
-            _ => definition
-                .is_some_and(|text| text.trim().to_ascii_lowercase().starts_with("pacs.004")),
+            MessageKind::CreditTransfer => Some(false),
+            MessageKind::Return => Some(true),
+            _ => (self.element.find_element("OrgnlGrpInf"))
+                .map(is_return_group)
+                .or(self.defaults.is_about_return),
         }
     }
 
@@ -119,7 +162,7 @@ impl TransactionSource<'_> {
         })?;
         let identifier =
             uuid::Uuid::try_parse(identifier).map_or_else(|_| identifier.to_owned(), String::from);
-        if !self.is_about_return() {
+        if !self.is_about_return()? {
             return Some(identifier);
         }
         // One UETR can have several returns: partial ones, or a corrected one after a rejection.
@@ -132,19 +175,10 @@ impl TransactionSource<'_> {
     }
 
     /// Returns the agent `name` of the transaction or the group, or else the first of `fallback_paths`.
-    fn find_agent(&self, name: &str, fallback_paths: &[&str]) -> Agent {
-        let (own, group) = (
-            (Some(self.element), &*self.path),
-            (self.header, self.header_path),
-        );
-        let candidates = [(own, name), (group, name)].into_iter();
-        let found = (candidates.chain(fallback_paths.iter().map(|path| (own, *path)))).find_map(
-            |((parent, parent_path), path)| {
-                let ids = list_agent_ids(parent?.find_element(path)?);
-                let path = format!("{parent_path}/{path}");
-                Some(Agent { path, ids })
-            },
-        );
+    fn find_agent(&self, name: &str, group: &Option<Agent>, fallback_paths: &[&str]) -> Agent {
+        let read_own = |path: &&str| read_agent(self.element, &self.path, path);
+        let found = (read_own(&name).or_else(|| group.clone()))
+            .or_else(|| fallback_paths.iter().find_map(read_own));
         found.unwrap_or_else(|| Agent {
             path: format!("{}/{name}", self.path),
             ids: Vec::new(),
@@ -199,16 +233,18 @@ impl TransactionSource<'_> {
             ),
             _ => (&[], &[]),
         };
-        let date = match self.kind.is_payment() {
-            true => (self.element.find_text("IntrBkSttlmDt"))
-                .or_else(|| self.header?.find_text("IntrBkSttlmDt")),
-            false => self.element.find_text("OrgnlTxRef/IntrBkSttlmDt"),
+        let (defaults, element) = (self.defaults, self.element);
+        let settlement_date = match self.kind.is_payment() {
+            true => {
+                (element.find_text("IntrBkSttlmDt")).map_or(defaults.settlement_date, parse_date)
+            }
+            false => (element.find_text("OrgnlTxRef/IntrBkSttlmDt")).and_then(parse_date),
         };
         let mut transaction = Transaction {
             reference: self.find_reference(),
-            settlement_date: date.and_then(parse_date),
-            debtor_agent: self.find_agent("InstgAgt", debtor_paths),
-            creditor_agent: self.find_agent("InstdAgt", creditor_paths),
+            settlement_date,
+            debtor_agent: self.find_agent("InstgAgt", &defaults.debtor_agent, debtor_paths),
+            creditor_agent: self.find_agent("InstdAgt", &defaults.creditor_agent, creditor_paths),
             status: self.element.find_text("TxSts").map(String::from),
             child_index,
             ..Transaction::default()

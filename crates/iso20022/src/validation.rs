@@ -12,6 +12,8 @@ use crate::grammar::{ChildRule, DecimalRule, ElementType, ValueType};
 
 const DATE_PATTERN: &str = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
 const TIME_PATTERN: &str = r"(([01][0-9]|2[0-3]):[0-5][0-9]:[0-5][0-9](\.[0-9]{1,12})?|24:00:00)";
+/// Validators differ on numbers with more characters, even if those are zeros.
+const MAX_DECIMAL_BYTES: usize = 24;
 
 fn build_zoned_regex(pattern: &str) -> Regex {
     Regex::new(&format!(
@@ -57,12 +59,11 @@ impl From<String> for Violation {
 
 impl DecimalRule {
     fn accepts_text(&self, text: &str) -> bool {
-        // Validators differ on numbers with more characters, even if those are zeros.
         Decimal::parse_text(text)
-            .filter(|_| text.len() <= 24)
+            .filter(|_| text.len() <= MAX_DECIMAL_BYTES)
             .is_some_and(|decimal| {
                 let fraction_digit_count = decimal.fraction_digits.len();
-                (self.is_signed || !decimal.is_negative)
+                (self.is_signed || !text.starts_with('-'))
                     && fraction_digit_count <= self.max_fraction_digit_count
                     && decimal.integer_digits.len() + fraction_digit_count <= self.max_digit_count
             })
@@ -112,6 +113,33 @@ impl ValueType {
     }
 }
 
+/// Returns the spelling of a valid value in the subset of XML Schema that every gateway and validator reads, if
+/// `text` is outside it. A time keeps 12 decimals of a second.
+fn respell_value(text: &str, value_type: &ValueType) -> Option<String> {
+    match value_type {
+        ValueType::Decimal(_) | ValueType::Amount(_) => {
+            let decimal = Decimal::parse_text(text)?;
+            let is_negative_zero = text.starts_with('-') && !decimal.is_negative;
+            (is_negative_zero || text.len() > MAX_DECIMAL_BYTES).then(|| {
+                let sign = if decimal.is_negative { "-" } else { "" };
+                let (integer, fraction) = (decimal.integer_digits, decimal.fraction_digits);
+                let point = if fraction.is_empty() { "" } else { "." };
+                format!("{sign}{integer:0>1}{point}{fraction}")
+            })
+        }
+        ValueType::DateTime | ValueType::Time => {
+            let (start, end) = text.split_once('.')?;
+            let zone = end.trim_start_matches(|digit: char| digit.is_ascii_digit());
+            let fraction = &end[..end.len() - zone.len()];
+            if start.ends_with("24:00:00") && fraction.parse() == Ok(0u8) {
+                return Some(format!("{start}{zone}"));
+            }
+            (fraction.len() > 12).then(|| format!("{start}.{fraction:.12}{zone}"))
+        }
+        _ => None,
+    }
+}
+
 fn validate_value(element: &mut Element, value_type: &ValueType) -> Result<(), Violation> {
     if let Some(child) = element.children.first() {
         return Err(Violation::for_child(
@@ -127,8 +155,14 @@ fn validate_value(element: &mut Element, value_type: &ValueType) -> Result<(), V
         element.text = trim_white_space(&element.text).into();
     }
     if !value_type.accepts_text(&element.text) {
-        let found = String::from_iter(element.text.chars().take(150));
-        return Err(format!("expected {}, found {found:?}", value_type.describe_values()).into());
+        let respelled = respell_value(&element.text, value_type);
+        let Some(text) = respelled.filter(|text| value_type.accepts_text(text)) else {
+            let found = String::from_iter(element.text.chars().take(150));
+            return Err(
+                format!("expected {}, found {found:?}", value_type.describe_values()).into(),
+            );
+        };
+        element.text = text.into();
     }
     if let ValueType::Amount(_) = value_type {
         let currency = element
