@@ -179,11 +179,12 @@ def test_dated_ids_begin_with_their_settlement_date(shared_network: Network) -> 
     earlier = Payment(date=str(yesterday - datetime.timedelta(days=1)))
     assert post_message(shared_network.gateways[0].url, build_pacs008(earlier)) == ["ACSC"]
     url = shared_network.add_gateway(0, dated_ids_from=str(yesterday)).url
-    payments = [replace(earlier, date=date) for date in (earlier.date, str(yesterday), str(today), str(today))]
-    for payment in payments:
+    payments = [earlier, Payment(date=str(yesterday)), Payment(date=str(today))]
+    for payment in payments * 2:
         assert post_message(url, build_pacs008(payment)) == ["ACSC"]
-    assert [uuid.UUID(item["id"]).version for item in list_received(shared_network, earlier.uetr)] == [4, 7, 7]
-    uetr, date = f"<OrgnlUETR>{earlier.uetr}</OrgnlUETR>", f"<IntrBkSttlmDt>{today}</IntrBkSttlmDt>"
+    received = [item for payment in payments for item in list_received(shared_network, payment.uetr)]
+    assert [uuid.UUID(item["id"]).version for item in received] == [4, 7, 7]
+    uetr, date = f"<OrgnlUETR>{payments[2].uetr}</OrgnlUETR>", f"<IntrBkSttlmDt>{today}</IntrBkSttlmDt>"
     assert post_message(url, build_pacs028(f"{uetr}<OrgnlTxRef>{date}</OrgnlTxRef>", uetr)) == ["ACSC", "PDNG NARR"]
     for replacement in (rb"\g<1>2027-1-10\2", b""):
         undated = re.sub(rb"(<\w*:?IntrBkSttlmDt>)[\d-]+(<[^>]+>)", replacement, build_pacs008(Payment()))

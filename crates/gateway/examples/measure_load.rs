@@ -1,7 +1,7 @@
 //! Offers an open-loop load to member 0 of a devnet with two gateways, and prints rate and latency.
 //!
 //! Usage: `measure_load DEVNET_DIR RATE SECONDS MESSAGE_FILE [GATEWAY_ADDRESS]`. Each request is the pacs.008 of
-//! the file with a new UETR. Without an address, the client submits transfers of the same size by itself.
+//! the file with a new UETR and `EndToEndId`. Without an address, the client submits transfers of the same size by itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +40,14 @@ async fn connect_gateway(address: String, template: String, reference: String) -
     Ok(Box::new(move |index, uetr| {
         let mut message = template.clone();
         message.replace_range(offset..offset + reference.len(), &uetr.to_string());
+        if let Some((start, end)) = message.split_once("<EndToEndId>")
+            && let Some((_, end)) = end.split_once("</EndToEndId>")
+        {
+            message = format!(
+                "{start}<EndToEndId>{}</EndToEndId>{end}",
+                uetr.as_fields().0
+            );
+        }
         let request = Request::post(format!("http://{address}/payments")).body(Body::from(message));
         let response = senders[index % CONNECTION_COUNT]
             .clone()

@@ -7,18 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_client::{Error, Finality, Lookup, PaymentStatus, Resolution};
-use delmora_iso20022::{Message, Reason, ReasonCode, Status};
+use delmora_iso20022::{Message, MessageKind, Reason, ReasonCode, Status};
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{IdKind, TransferBody, TransferKey};
 use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, stream};
 use jiff::civil::Date;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout_at};
 use uuid::Uuid;
 
+use self::claims::{ClaimClock, ClaimContext, list_claims};
 use self::comparison::{Comparison, IdUse};
+use self::predecessors::Candidate;
 use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::Gateway;
@@ -31,7 +34,9 @@ use crate::statuses::{
 };
 use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
+mod claims;
 pub(crate) mod comparison;
+mod predecessors;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A payment waits at least this long for its date's marker and for a current directory, whatever its `timeout_ms`.
@@ -58,6 +63,29 @@ pub(crate) struct Plan {
     cancellations: Vec<Cancellation>,
     /// The transactions without an id, which no gateway signs.
     rejections: Vec<(usize, Reason)>,
+    /// The transactions that are paid or cancelled after their claims.
+    candidates: Vec<Candidate>,
+}
+
+impl Plan {
+    fn add_action(&mut self, index: usize, key: TransferKey, action: Result<TransferBody, Reason>) {
+        match action {
+            Ok(body) => self.submissions.push((index, body)),
+            Err(reason) => self.cancellations.push((index, key, reason)),
+        }
+    }
+
+    fn has_unknown_agent(&self) -> bool {
+        let claiming =
+            (self.candidates.iter()).filter_map(|candidate| candidate.action.as_ref().err());
+        let mut reasons = (self.cancellations.iter().map(|(_, _, reason)| reason)).chain(claiming);
+        reasons.any(|reason| {
+            matches!(
+                reason.code,
+                ReasonCode::InvalidDebtorAgent | ReasonCode::InvalidCreditorAgent
+            )
+        })
+    }
 }
 
 /// A message whose transactions are being decided.
@@ -83,9 +111,16 @@ impl OpenMessage {
         self.statuses.lock()[index] = Some(status);
     }
 
+    fn describe_timeout(&self, cause: &str) -> Reason {
+        let timeout_ms = self.gateway.config.payment_timeout_ms;
+        let text = format!("it was open after payment_timeout_ms = {timeout_ms}: {cause}");
+        Reason::new(ReasonCode::SettlementTimeout, text)
+    }
+
     /// Decides the transactions whose ids other bodies have used. Such a body is the same payment if it has the
     /// transaction's values, although its group header or its keys differ.
-    async fn compare_uses(&self, uses: Vec<IdUse>) {
+    async fn compare_uses(&self, mut uses: Vec<IdUse>) {
+        self.resolve_aliases(&mut uses).await;
         if uses.is_empty() {
             return;
         }
@@ -138,10 +173,7 @@ impl OpenMessage {
         deadline: Instant,
     ) -> Vec<Cancellation> {
         let Gateway {
-            client,
-            secret_key,
-            config,
-            ..
+            client, secret_key, ..
         } = &*self.gateway;
         let (mut uses, mut late) = (Vec::new(), Vec::new());
         while !submissions.is_empty() {
@@ -185,14 +217,10 @@ impl OpenMessage {
                 if Instant::now() + 2 * RETRY_DELAY < deadline {
                     open.push((index, body));
                 } else {
-                    let text = format!(
-                        "it was open after payment_timeout_ms = {}: {cause}",
-                        config.payment_timeout_ms
-                    );
                     late.push((
                         index,
                         self.gateway.build_key(body.id),
-                        Reason::new(ReasonCode::SettlementTimeout, text),
+                        self.describe_timeout(&cause),
                     ));
                 }
             }
@@ -258,7 +286,24 @@ impl OpenMessage {
         }
     }
 
-    async fn execute_plan(self: Arc<Self>, plan: Plan) {
+    async fn execute_plan(self: Arc<Self>, mut plan: Plan) {
+        let (this, deadline) = (
+            &*self,
+            Instant::now() + self.gateway.config.get_payment_timeout(),
+        );
+        let candidates = std::mem::take(&mut plan.candidates);
+        let later_plans = stream::unfold(candidates, |mut candidates| async move {
+            Some((
+                this.win_claims(&mut candidates, deadline).await?,
+                candidates,
+            ))
+        });
+        (stream::iter([plan]).chain(later_plans))
+            .for_each_concurrent(None, |plan| this.execute_actions(plan, deadline))
+            .await
+    }
+
+    async fn execute_actions(&self, plan: Plan, deadline: Instant) {
         for (index, reason) in plan.rejections {
             self.set_status(index, Status::Rejected(reason));
         }
@@ -268,7 +313,6 @@ impl OpenMessage {
                 Box::pin(self.cancel_transactions(cancellations)).await;
             }
         };
-        let deadline = Instant::now() + self.gateway.config.get_payment_timeout();
         let pay_all =
             async { cancel_all(self.submit_bodies(plan.submissions, deadline).await).await };
         tokio::join!(pay_all, cancel_all(plan.cancellations));
@@ -347,6 +391,40 @@ impl Gateway {
         }
     }
 
+    fn build_candidate(
+        &self,
+        directory: &Directory,
+        (message, index): (&Message, usize),
+        id: [u8; 16],
+        action: Result<TransferBody, Reason>,
+    ) -> Candidate {
+        let transaction = &message.transactions[index];
+        let is_return = message.get_kind() == MessageKind::Return;
+        let context = ClaimContext {
+            clock: ClaimClock {
+                now_ms: get_unix_time_ms(),
+                window_ms: (directory.configuration.get_parameters()).get_deduplication_window_ms(),
+            },
+            id,
+            is_dated: (transaction.settlement_date).is_some_and(|date| self.uses_dated_ids(date)),
+            has_dated_ids: self.config.dated_ids_from.is_some(),
+            creditor_member: (is_return.then_some(&transaction.creditor_agent))
+                .and_then(|agent| directory.resolve_agent(agent, ReasonCode::Narrative).ok()),
+        };
+        let mut candidate = Candidate {
+            index,
+            id,
+            action,
+            claims: list_claims(message, index, context),
+            return_limit: is_return
+                .then(|| message.find_return_limit(index))
+                .flatten(),
+            paid_returns: Default::default(),
+        };
+        candidate.check_return_limit();
+        candidate
+    }
+
     fn build_plan(
         &self,
         directory: &Directory,
@@ -376,9 +454,10 @@ impl Gateway {
                 (Operation::Pay, Some(reason)) => Err(reason),
                 (Operation::Pay, None) => self.build_body(directory, message, index, id)?,
             };
-            match result {
-                Ok(body) => plan.submissions.push((index, body)),
-                Err(reason) => plan.cancellations.push((index, self.build_key(id), reason)),
+            let candidate = self.build_candidate(directory, (message, index), id, result);
+            match candidate.claims.is_empty() {
+                true => plan.add_action(index, self.build_key(id), candidate.action),
+                false => plan.candidates.push(candidate),
             }
         }
         Ok(plan)
@@ -412,14 +491,8 @@ impl Gateway {
                 self.build_plan(&directory, message, operation)
             })
         };
-        let has_unknown_agent = |(_, _, reason): &Cancellation| {
-            matches!(
-                reason.code,
-                ReasonCode::InvalidDebtorAgent | ReasonCode::InvalidCreditorAgent
-            )
-        };
         match build_plan(directory) {
-            Ok(plan) if !plan.cancellations.iter().any(has_unknown_agent) => Ok(plan),
+            Ok(plan) if !plan.has_unknown_agent() => Ok(plan),
             _ => build_plan(Box::pin(self.refresh_directory()).await?)
                 .map_err(HttpError::defer_request),
         }
@@ -433,7 +506,10 @@ impl Gateway {
         source: MessageSource,
         deadline: Instant,
     ) -> Vec<Status> {
-        let count = plan.submissions.len() + plan.cancellations.len() + plan.rejections.len();
+        let count = plan.submissions.len()
+            + plan.cancellations.len()
+            + plan.rejections.len()
+            + plan.candidates.len();
         let open = Arc::new(OpenMessage {
             gateway: self,
             source,

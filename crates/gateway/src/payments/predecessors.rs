@@ -1,0 +1,357 @@
+//! Submits the [claims](super::claims) of a message, and decides each transaction by its predecessors.
+//!
+//! A transaction is paid only under its own id, and only after each predecessor is provably rejected or provably
+//! another payment. So two forms can at worst wait for each other until both are cancelled.
+
+use std::collections::BTreeMap;
+
+use delmora_client::{Error, Lookup, Resolution};
+use delmora_iso20022::{Amount, Reason, ReasonCode, Status};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{IdKind, TransferBody};
+use tokio::time::{Instant, sleep};
+use uuid::Uuid;
+
+use super::claims::{Claim, Claimant, Subject};
+use super::comparison::{Comparison, IdUse};
+use super::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
+use crate::details::get_amount;
+use crate::statuses::{describe_other_use, report_pending, report_settled, report_uncompared};
+
+/// A transaction that has yet to win its claims.
+pub(super) struct Candidate {
+    pub index: usize,
+    pub id: [u8; 16],
+    /// Its body, or why it is cancelled.
+    pub action: Result<TransferBody, Reason>,
+    pub claims: Vec<Claim>,
+    /// For a return, what all returns of its payment may add up to.
+    pub return_limit: Option<Amount>,
+    /// The earlier returns of that payment that are paid, by id.
+    pub paid_returns: BTreeMap<[u8; 16], Amount>,
+}
+
+impl Candidate {
+    /// Rejects a return unless the stated original amount covers it and the earlier ones.
+    pub fn check_return_limit(&mut self) {
+        let Ok(own) = self.action.as_ref().map(get_amount) else {
+            return;
+        };
+        let amounts = || self.paid_returns.values().chain([&own]);
+        let limit = (self.return_limit.as_ref())
+            .filter(|limit| amounts().all(|amount| amount.currency == limit.currency));
+        let sum_minor: u128 = amounts()
+            .map(|amount| u128::from(amount.amount_minor))
+            .sum();
+        let reason = match (limit, self.paid_returns.first_key_value()) {
+            (Some(limit), _) if sum_minor <= limit.amount_minor.into() => return,
+            (None, None) => return,
+            (Some(limit), None) => Reason::new(
+                ReasonCode::InvalidAmount,
+                format!(
+                    "the return exceeds the original amount and CompstnAmt, {} {}",
+                    limit.currency,
+                    limit.format_decimal()
+                ),
+            ),
+            (_, Some((id, paid))) => Reason::new(
+                ReasonCode::Duplication,
+                format!(
+                    "the return {} of this payment has paid {} {}; a further one must state an OrgnlIntrBkSttlmAmt that covers all",
+                    Uuid::from_bytes(*id).simple(),
+                    paid.currency,
+                    paid.format_decimal()
+                ),
+            ),
+        };
+        self.reject_transaction(reason);
+    }
+
+    /// Leaves only the cancellation of its own id, which reports a payment under that id too.
+    fn reject_transaction(&mut self, reason: Reason) {
+        self.action = Err(reason);
+        self.claims.clear();
+    }
+
+    /// Passes claim `position`, whose predecessor is provably not paid.
+    fn pass_rejected(&mut self, position: usize, predecessor: Claimant) {
+        let claim = &mut self.claims[position];
+        if predecessor.form != claim.own.form {
+            return claim.advance_number();
+        }
+        let text = format!(
+            "the id was rejected in another spelling, as {}",
+            Uuid::from_bytes(predecessor.id).simple()
+        );
+        self.reject_transaction(Reason::new(ReasonCode::Cancelled, text));
+    }
+}
+
+/// Returns whether repeating a claim after `error` is pointless.
+fn is_refusal(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Rejected { .. }
+            | Error::OverQuota { .. }
+            | Error::Unauthorized { .. }
+            | Error::InvalidTransfer(_)
+    )
+}
+
+impl OpenMessage {
+    /// Submits each claim whose winner is unknown, and removes those that need nothing more. After `deadline`, it
+    /// drops a candidate whose claim is refused. Returns whether another id has won any.
+    async fn submit_claims(&self, candidates: &mut Vec<Candidate>, deadline: Instant) -> bool {
+        let gateway = &*self.gateway;
+        let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
+        let claims = candidates.iter().flat_map(|candidate| &candidate.claims);
+        let futures = Vec::from_iter(claims.filter(|claim| claim.predecessor.is_none()).map(
+            |claim| {
+                let parameters = directory.configuration.get_parameters();
+                let marker = claim.build_marker(gateway.member, parameters, now_ms);
+                gateway.client.submit_body(&marker, &gateway.secret_key)
+            },
+        ));
+        let (mut futures, mut has_progress) = (futures.into_iter(), false);
+        for mut candidate in std::mem::take(candidates) {
+            let mut is_refused = false;
+            for mut claim in std::mem::take(&mut candidate.claims) {
+                if claim.predecessor.is_some() {
+                    candidate.claims.push(claim);
+                    continue;
+                }
+                let winner = match futures.next().expect("each claim is submitted").await {
+                    Ok(Resolution::Finalized(_) | Resolution::Duplicate(_)) => continue,
+                    // No other form can have won it.
+                    Ok(Resolution::Expired { is_final: true }) => continue,
+                    Ok(
+                        Resolution::Conflict(finality)
+                        | Resolution::Cancelled(finality)
+                        | Resolution::LimitExceeded(finality),
+                    ) => Ok((finality.applied_transfer.as_ref()).and_then(Claimant::from_marker)),
+                    Ok(Resolution::Expired { .. }) => Err("the attempt expired".to_owned()),
+                    Err(error) => {
+                        is_refused |= is_refusal(&error);
+                        Err(error.to_string())
+                    }
+                };
+                has_progress |= winner.is_ok();
+                match winner {
+                    Ok(Some(winner)) if winner.id == candidate.id => continue,
+                    Ok(Some(winner))
+                        if claim.subject == Subject::Reference
+                            && winner.is_distinct_from(&claim.own) =>
+                    {
+                        if !claim.pass_distinct() {
+                            continue;
+                        }
+                    }
+                    Ok(Some(winner)) => claim.predecessor = Some(winner),
+                    Ok(None) => claim.advance_number(),
+                    Err(cause) => {
+                        let text = format!("the marker that claims its id is not proved: {cause}");
+                        self.set_status(candidate.index, report_pending(text));
+                    }
+                }
+                candidate.claims.push(claim);
+            }
+            if !is_refused || Instant::now() < deadline {
+                candidates.push(candidate);
+            }
+        }
+        has_progress
+    }
+
+    /// Looks up the first predecessor of each candidate, and applies its outcome. After `deadline`, it cancels an
+    /// open one, whose own timeout has passed. Returns whether any outcome was known.
+    async fn follow_predecessors(
+        &self,
+        candidates: &mut Vec<Candidate>,
+        deadline: Instant,
+    ) -> bool {
+        let gateway = &*self.gateway;
+        let find_predecessor = |(number, candidate): (usize, &Candidate)| {
+            (candidate.claims.iter().enumerate())
+                .find_map(|(position, claim)| Some((number, position, claim.predecessor?)))
+        };
+        let waiting = Vec::from_iter(candidates.iter().enumerate().filter_map(find_predecessor));
+        let keys = Vec::from_iter(waiting.iter().flat_map(|(number, _, predecessor)| {
+            [predecessor.id, candidates[*number].id].map(|id| gateway.build_key(id))
+        }));
+        if keys.is_empty() {
+            return false;
+        }
+        let mut lookups = (gateway.client.look_up_transfers(&keys).await)
+            .unwrap_or_default()
+            .into_iter();
+        let (mut paid, mut uses, mut open_keys) = (Vec::new(), Vec::new(), Vec::new());
+        let waiting_count = waiting.len();
+        for (number, position, predecessor) in waiting {
+            let candidate = &mut candidates[number];
+            match (lookups.next(), lookups.next()) {
+                (_, Some(Lookup::Finalized { .. } | Lookup::OtherUse { .. })) => {
+                    candidate.claims.clear()
+                }
+                (Some(Lookup::Finalized { transfer, finality }), _) => {
+                    paid.push((number, position, predecessor));
+                    uses.push((candidate.index, transfer, *finality));
+                }
+                (Some(Lookup::OtherUse { transfer, .. }), _)
+                    if let Some(Claimant { id, .. }) = Claimant::from_marker(&transfer) =>
+                {
+                    candidate.claims[position].predecessor = Some(Claimant { id, ..predecessor })
+                }
+                (
+                    Some(
+                        Lookup::OtherUse { .. }
+                        | Lookup::Cancelled { .. }
+                        | Lookup::LimitExceeded { .. }
+                        | Lookup::Expired { is_final: true },
+                    ),
+                    _,
+                ) => candidate.pass_rejected(position, predecessor),
+                _ => {
+                    let id = Uuid::from_bytes(predecessor.id).simple();
+                    let text = format!(
+                        "it waits for the outcome of the id {id}, which may be the same payment"
+                    );
+                    self.set_status(candidate.index, report_pending(text));
+                    open_keys.push(gateway.build_key(predecessor.id));
+                }
+            }
+        }
+        let comparisons = match uses.is_empty() {
+            true => Vec::new(),
+            false => self.compare_payments(&uses).await,
+        };
+        let mut is_decided = vec![false; candidates.len()];
+        for (((number, position, predecessor), id_use), comparison) in
+            paid.into_iter().zip(&uses).zip(comparisons)
+        {
+            let candidate = &mut candidates[number];
+            let status = self.pass_paid(candidate, (position, predecessor), id_use, comparison);
+            is_decided[number] = status.is_some();
+            status
+                .into_iter()
+                .for_each(|status| self.set_status(candidate.index, status));
+        }
+        let mut is_decided = is_decided.into_iter();
+        candidates.retain(|_| is_decided.next() == Some(false));
+        if !open_keys.is_empty() && Instant::now() >= deadline {
+            // The next lookup has the result.
+            _ = (gateway
+                .client
+                .cancel_transfers(&open_keys, |_| &gateway.secret_key))
+            .await;
+        }
+        open_keys.len() < waiting_count
+    }
+
+    /// Applies the payment of the predecessor of claim `position`. Returns the status if nothing remains to be done.
+    fn pass_paid(
+        &self,
+        candidate: &mut Candidate,
+        (position, predecessor): (usize, Claimant),
+        (_, transfer, finality): &IdUse,
+        comparison: Comparison,
+    ) -> Option<Status> {
+        let (claim, body) = (&mut candidate.claims[position], transfer.as_ref().to_body());
+        let has_same_id = claim.subject == Subject::Uetr || predecessor.form == claim.own.form;
+        match comparison {
+            _ if claim.subject == Subject::Return && !has_same_id => {
+                claim.advance_number();
+                (candidate.paid_returns).insert(predecessor.id, get_amount(&body));
+                candidate.check_return_limit();
+            }
+            Comparison::Equal => {
+                self.submit_alias(candidate.id, predecessor);
+                return Some(report_settled(&body, finality));
+            }
+            Comparison::Unknown(cause) => return Some(report_uncompared(finality, &cause)),
+            Comparison::Different if has_same_id => {
+                candidate.reject_transaction(describe_other_use(&body, finality))
+            }
+            Comparison::Different => claim.advance_number(),
+        }
+        None
+    }
+
+    /// Uses the dated `id` with a marker that names the paid form. It outlasts the claims, and stops a gateway of
+    /// release 0.5.0 too. A permanent id can only be cancelled, which would reject a paid payment.
+    fn submit_alias(&self, id: [u8; 16], paid: Claimant) {
+        let (gateway, key) = (&*self.gateway, self.gateway.build_key(id));
+        if key.get_kind() == IdKind::Dated {
+            let marker = paid.build_dated_marker(key);
+            (gateway.client).submit_body_with_callback(&marker, &gateway.secret_key, drop);
+        }
+    }
+
+    /// Replaces each alias among `uses` by the payment that it names.
+    pub(super) async fn resolve_aliases(&self, uses: &mut Vec<IdUse>) {
+        let (mut indexes, mut keys) = (Vec::new(), Vec::new());
+        uses.retain(|(index, transfer, _)| {
+            let alias = Claimant::from_marker(transfer);
+            indexes.extend(alias.map(|_| *index));
+            keys.extend(alias.map(|paid| self.gateway.build_key(paid.id)));
+            alias.is_none()
+        });
+        if keys.is_empty() {
+            return;
+        }
+        let lookups = self.gateway.client.look_up_transfers(&keys).await;
+        let mut lookups = lookups.unwrap_or_default().into_iter();
+        for index in indexes {
+            match lookups.next() {
+                Some(Lookup::Finalized { transfer, finality }) => {
+                    uses.push((index, transfer, *finality))
+                }
+                _ => {
+                    let cause =
+                        "it was paid under another id, whose receipt no validator has served";
+                    self.set_status(index, report_pending(cause))
+                }
+            }
+        }
+    }
+
+    /// Waits until some of `candidates` have no claims left, and returns their plan. Returns `None` once none is
+    /// open. From `deadline` on they are cancelled instead of paid, which needs the claims too.
+    pub(super) async fn win_claims(
+        &self,
+        candidates: &mut Vec<Candidate>,
+        deadline: Instant,
+    ) -> Option<Plan> {
+        while !candidates.is_empty() && Instant::now() < deadline + CANCELLATION_TIMEOUT {
+            let is_ready = |candidate: &Candidate| candidate.claims.is_empty();
+            let mut has_progress = self.submit_claims(candidates, deadline).await;
+            // A winner does not wait for the lookups of others, whose predecessor it can be.
+            if !candidates.iter().any(is_ready) {
+                has_progress |= Box::pin(self.follow_predecessors(candidates, deadline)).await;
+            }
+            if candidates.iter().any(is_ready) {
+                let mut plan = Plan::default();
+                for candidate in candidates.extract_if(.., |candidate| is_ready(candidate)) {
+                    let action =
+                        candidate
+                            .action
+                            .and_then(|body| match Instant::now() < deadline {
+                                true => Ok(body),
+                                false => {
+                                    Err(self.describe_timeout("its claim was not won in time"))
+                                }
+                            });
+                    plan.add_action(
+                        candidate.index,
+                        self.gateway.build_key(candidate.id),
+                        action,
+                    );
+                }
+                return Some(plan);
+            }
+            if !has_progress {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        None
+    }
+}

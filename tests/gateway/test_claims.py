@@ -1,0 +1,179 @@
+"""The forms of one payment whose ids differ are paid once, and distinct payments are each paid."""
+
+import itertools
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import pytest
+
+from iso_messages import generate_uetr, post_message
+from network import Network, send_request, start_network, wait_until
+from plain_messages import get_date, write_message, write_return, write_transfer
+
+PAID = "ACSC"
+WINDOW_S = 20
+
+
+@dataclass
+class Bank:
+    """Member 0, with two gateways."""
+
+    network: Network
+    urls: list[str]
+    row_count: int = 0
+
+    def send_each(self, *transactions: str, path: str = "/payments") -> list[str]:
+        """Sends one message after another, to both gateways in turn."""
+        pairs = zip(itertools.cycle(self.urls), transactions)
+        return [post_message(url, write_message(transaction), path)[0] for url, transaction in pairs]
+
+    def list_new_amounts(self) -> list[int]:
+        rows = self.network.read_statement(0)[self.row_count :]
+        self.row_count += len(rows)
+        return [int(row["amount_minor"]) for row in rows]
+
+
+@pytest.fixture(scope="module", params=["permanent", "dated"])
+def shared_bank(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Bank]:
+    settings = {"dated_ids_from": get_date(-1)} if request.param == "dated" else {}
+    with start_network(tmp_path_factory.mktemp("devnet")) as network:
+        yield Bank(network, [network.add_gateway(0, **settings).url for _ in range(2)])
+
+
+@pytest.fixture
+def bank(shared_bank: Bank) -> Bank:
+    shared_bank.list_new_amounts()
+    return shared_bank
+
+
+@pytest.mark.parametrize("spellings", [("0001", "1"), ("INV 7", "INV  7"), ("M\u00fcller-1", "Mu\u0308ller-1")])
+def test_the_spellings_of_a_reference_are_one_payment(bank: Bank, spellings: tuple[str, str]) -> None:
+    forms = [write_transfer(transaction_id=text) for text in spellings]
+    assert bank.send_each(*forms, *forms[::-1]) == [PAID] * 4
+    assert bank.send_each(forms[1], path="/cancellations") == [PAID]
+    assert bank.send_each(write_transfer(transaction_id=spellings[1], name="Other")) == ["RJCT AM05"]
+    assert bank.list_new_amounts() == [100]
+
+
+def test_a_cancelled_reference_is_not_paid_in_another_spelling(bank: Bank) -> None:
+    assert bank.send_each(write_transfer(transaction_id="0002"), path="/cancellations") == ["RJCT DS02"]
+    assert bank.send_each(write_transfer(transaction_id="2")) == ["RJCT DS02"]
+    assert bank.list_new_amounts() == []
+
+
+def test_a_uetr_is_one_payment_under_any_date(bank: Bank) -> None:
+    uetr = generate_uetr()
+    forms = [write_transfer(uetr, date=get_date(day_count)) for day_count in (-2, -1, 0, 0, -1)]
+    assert bank.send_each(*forms) == [PAID] * 5
+    assert bank.send_each(forms[2], path="/cancellations") == [PAID]
+    uetr = generate_uetr()
+    forms = [write_transfer(uetr, date=get_date(-1), amount="2.00"), write_transfer(uetr, amount="3.00")]
+    assert bank.send_each(*forms, *forms) == [PAID, "RJCT AM05"] * 2
+    assert bank.list_new_amounts() == [100, 200]
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3), 2)))
+def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, order: tuple[int, int]) -> None:
+    names = [generate_uetr(), f"TX{order}", f"E2E{order}"]
+    forms = [
+        write_transfer(names[0], names[1], names[2]),
+        write_transfer(None, names[1], names[2]),
+        write_transfer(None, None, names[2]),
+    ]
+    assert bank.send_each(*(forms[index] for index in order)) == [PAID] * 2
+    assert bank.list_new_amounts() == [100]
+
+
+def test_distinct_payments_may_share_their_weaker_identifiers(bank: Bank) -> None:
+    equal = [write_transfer(generate_uetr(), None, "RENT") for _ in range(20)]
+    numbered = [write_transfer(generate_uetr(), f"RENT-{number}", "RENT") for number in range(20)]
+    assert post_message(bank.urls[0], write_message(*equal, *numbered)) == [PAID] * 40
+    assert bank.send_each(write_transfer(None, None, "RENT", name="Other")) == [PAID]
+    assert len(bank.list_new_amounts()) == 41
+
+
+def test_a_rejected_payment_is_corrected_under_a_new_uetr(bank: Bank) -> None:
+    forms = [write_transfer(uetr, "CORRECTED") for uetr in (generate_uetr(), generate_uetr(), None)]
+    assert bank.send_each(forms[0], path="/cancellations") == ["RJCT DS02"]
+    assert bank.send_each(*forms) == ["RJCT DS02", PAID, PAID]
+    assert bank.list_new_amounts() == [100]
+
+
+def test_returns_never_exceed_their_payment(bank: Bank) -> None:
+    uetr = generate_uetr()
+    returns = [
+        write_return(uetr, *terms) for terms in [("01", "1.00"), ("R2", "1.00"), ("R3", "500.00"), ("1", "1.00")]
+    ]
+    assert bank.send_each(*returns * 2) == [PAID, "RJCT AM05", "RJCT AM05", PAID] * 2
+    uetr = generate_uetr()
+    assert bank.send_each(write_return(uetr, "R0", "10.01", "10.00")) == ["RJCT AM12"]
+    parts = [write_return(uetr, f"R{number}", "3.00", "10.00") for number in range(1, 5)]
+    assert sorted(post_message(bank.urls[0], write_message(*parts))) == [PAID] * 3 + ["RJCT AM05"]
+    assert bank.send_each(write_return(uetr, "R5", "1.00", "10.00")) == [PAID]
+    assert bank.list_new_amounts() == [100, 300, 300, 300, 100]
+
+
+def test_forms_that_meet_in_a_halt_are_paid_once(bank: Bank) -> None:
+    uetrs = [generate_uetr() for _ in range(10)]
+    first = [write_transfer(uetr, f"00{index + 100}") for index, uetr in enumerate(uetrs)]
+    second = [write_transfer(None, f"{index + 100}") for index in range(5)]
+    second += [write_transfer(uetr, f"00{index + 105}", date=get_date(-1)) for index, uetr in enumerate(uetrs[5:])]
+    warm_up = [write_transfer(generate_uetr(), date=get_date(day_count), amount="2.00") for day_count in (0, -1, -1, 0)]
+    assert bank.send_each(*warm_up) == [PAID] * 4
+    messages = [write_message(*first), write_message(*second)]
+    for validator in bank.network.validators[:2]:
+        validator.send_signal(signal.SIGSTOP)
+    try:
+        with ThreadPoolExecutor() as executor:
+            statuses = list(executor.map(post_message, bank.urls, messages, ["/payments?timeout_ms=1000"] * 2))
+    finally:
+        for validator in bank.network.validators[:2]:
+            validator.send_signal(signal.SIGCONT)
+    assert statuses == [["PDNG NARR"] * 10] * 2
+    assert [post_message(url, message) for url, message in zip(bank.urls, messages, strict=True)] == [[PAID] * 10] * 2
+    assert bank.list_new_amounts().count(100) == 10
+
+
+def test_a_form_whose_predecessor_was_never_submitted_is_rejected_with_it(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    """Without quota the first gateway wins its claim and cannot pay, and it is killed before it cancels."""
+    with start_network(tmp_path_factory.mktemp("devnet"), "--permanent-id-quota", "0") as network:
+        network.apply_change("--permanent-id-quota", "0=1")
+        first, second = network.add_gateway(0), network.add_gateway(0, payment_timeout_ms="3000")
+        messages = [write_message(write_transfer(uetr, "TX-1")) for uetr in (generate_uetr(), None)]
+
+        def is_over_quota() -> bool:
+            return b"quota" in send_request(f"{first.url}/payments?timeout_ms=3000", messages[0])[1]
+
+        wait_until(is_over_quota, "the first form has won its claim")
+        first.kill_process()
+        network.apply_change("--permanent-id-quota", "0=100")
+        assert post_message(second.url, messages[1], "/payments?timeout_ms=60000") == ["RJCT AB03"]
+        assert [post_message(second.url, message) for message in messages] == [["RJCT DS02"]] * 2
+        assert network.read_statement(0) == []
+
+
+@pytest.mark.xfail(strict=True, reason="KB507: a gateway cannot look up another member's payment")
+def test_a_first_return_that_states_no_original_amount_does_not_exceed_it(bank: Bank) -> None:
+    assert bank.send_each(write_return(generate_uetr(), "R1", "500.00")) != [PAID]
+
+
+@pytest.mark.xfail(strict=True, reason="KB507: it equals a second partial return of that amount")
+def test_a_partial_return_with_a_regenerated_id_is_paid_once(bank: Bank) -> None:
+    uetr = generate_uetr()
+    bank.send_each(*(write_return(uetr, return_id, "1.00", "2.00") for return_id in ("R1", "R2")))
+    assert bank.list_new_amounts() == [100]
+
+
+@pytest.mark.xfail(strict=True, reason="KB506, KB508: a claim expires with its dated id")
+def test_a_form_that_follows_days_later_is_paid_once(tmp_path_factory: pytest.TempPathFactory) -> None:
+    with start_network(tmp_path_factory.mktemp("devnet"), "--deduplication-window-ms", str(WINDOW_S * 1000)) as network:
+        bank = Bank(network, [network.gateways[0].url])
+        bank.send_each(write_transfer(generate_uetr(), "TX-1"))
+        time.sleep(WINDOW_S)
+        bank.send_each(write_transfer(None, "TX-1"))
+        assert bank.list_new_amounts() == [100]
