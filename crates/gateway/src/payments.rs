@@ -137,7 +137,11 @@ impl OpenMessage {
     }
 
     async fn compare_payments(&self, uses: &[IdUse]) -> Vec<Comparison> {
-        let message = self.source.parse_message().expect("it was parsed before");
+        let message = self
+            .source
+            .parse_message()
+            .await
+            .expect("it was parsed before");
         self.gateway.compare_payments(&message, uses).await
     }
 

@@ -9,9 +9,6 @@ use crate::amount::Decimal;
 use crate::element::{Element, NAMESPACE_ATTRIBUTE, trim_white_space};
 use crate::grammar::{ElementType, ValueType};
 
-/// Release 0.5.0 dropped the attributes of this namespace from the details that it paid.
-const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
-
 fn parse_seconds(text: &str) -> Option<i64> {
     let mut parts = text.split(':').zip([3_600, 60, 1]);
     parts.try_fold(0, |sum, (part, unit)| {
@@ -77,11 +74,11 @@ fn list_attributes(element: &Element) -> Vec<(std::borrow::Cow<'static, str>, St
         Some((prefix, name)) => {
             let declaration = format!("{NAMESPACE_ATTRIBUTE}:{prefix}");
             let namespace = element.get_attribute(&declaration).unwrap_or(prefix);
-            (namespace != SCHEMA_INSTANCE_NAMESPACE).then(|| format!("{namespace} {name}"))
+            Some(format!("{namespace} {name}"))
         }
     };
     let mut attributes = Vec::from_iter(
-        (element.attributes.iter())
+        (element.get_plain_attributes().iter())
             .filter_map(|(name, value)| Some((expand_name(name)?.into(), value.clone()))),
     );
     attributes.sort();

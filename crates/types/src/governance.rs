@@ -5,6 +5,7 @@ mod change;
 mod dealing;
 mod history;
 mod leader_report;
+mod member_keys;
 mod participant;
 mod post_dated_times;
 mod record;
@@ -12,7 +13,7 @@ pub(crate) mod revoked_keys;
 mod state;
 mod validator_change;
 
-pub use amendment::{Amendment, ConfigurationProof, ValidatorSet};
+pub use amendment::{Amendment, ConfigurationProof, ProvedConfiguration, ValidatorSet};
 pub use change::{Change, Operation};
 pub use dealing::{Dealing, EncryptedShares};
 pub use history::{ConfigurationHistory, TrustedConfiguration};

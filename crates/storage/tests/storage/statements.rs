@@ -247,6 +247,30 @@ fn damaged_lost_or_misplaced_file_is_never_served_and_is_rebuilt() {
     }
 }
 
+/// KB672.
+#[test]
+fn a_read_of_a_period_state_has_any_damage_that_it_meets_repaired() {
+    for has_cold_store in [false, true] {
+        let machine = build_machine(1, has_cold_store);
+        let ledger = machine.fill_ledger(LAST_SLOT);
+        let (disk, path) = match &machine.cold_disk {
+            Some(disk) => (disk, get_file_name(41)),
+            None => (&machine.disk, get_file_path(41)),
+        };
+        let (content, mut failure_count) = (read_file(disk, &path), 0);
+        let read_link =
+            || (ledger.get_reader().read_period_state(Slot(41))).map(|state| state.get_link());
+        for offset in (0..content.len()).step_by(content.len() / 20) {
+            write_file(disk, &path, &content);
+            invert_byte(disk, &path, offset as _);
+            failure_count += usize::from(read_link().is_err());
+            run_tasks(&ledger, 2);
+            assert_eq!(read_link().unwrap(), CHAIN.get_block(48).link, "{offset}");
+        }
+        assert!(failure_count > 5, "{failure_count}");
+    }
+}
+
 #[test]
 fn damaged_body_is_never_served_and_its_repaired_block_is_found() {
     let machine = build_machine(1, false);
@@ -357,6 +381,29 @@ fn configuration_proof_of_another_network_is_not_served_and_is_replaced() {
         ledger.store_proof(1, proof).unwrap();
         assert!(ledger.get_reader().list_configuration_proofs(0, 9) == [proof.clone()]);
     }
+}
+
+/// KB713. Releases through 0.5.0 stored a proof as they had received it.
+#[test]
+fn stored_configuration_proof_is_served_without_its_padding() {
+    let [source, target] = [1, 2].map(|seed| build_machine(seed, false));
+    let list_proofs = |ledger: &Ledger| ledger.get_reader().list_configuration_proofs(0, 9);
+    let proofs = list_proofs(&source.fill_ledger(LAST_SLOT));
+    let mut ledger = target.open_ledger().unwrap();
+    // The start cannot normalize the third proof, since the second is missing.
+    for number in [1, 3] {
+        let mut padded = proofs[number - 1].clone();
+        let unchanged = CHAIN.genesis.get_members()[0].clone();
+        padded.amendment.members.insert(0, unchanged);
+        ledger.store_proof(number as u64, &padded).unwrap();
+    }
+    drop(ledger);
+    let mut ledger = target.open_ledger().unwrap();
+    assert!(list_proofs(&ledger) == proofs[..1]);
+    for (proof, number) in proofs.iter().zip(1..) {
+        ledger.store_proof(number, proof).unwrap();
+    }
+    assert!(list_proofs(&ledger) == proofs);
 }
 
 #[test]
