@@ -88,11 +88,11 @@ def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, order: tuple[int, 
 
 
 def test_distinct_payments_may_share_their_weaker_identifiers(bank: Bank) -> None:
-    equal = [write_transfer(generate_uetr(), None, "RENT") for _ in range(20)]
-    numbered = [write_transfer(generate_uetr(), f"RENT-{number}", "RENT") for number in range(20)]
-    assert post_message(bank.urls[0], write_message(*equal, *numbered)) == [PAID] * 40
+    equal = [write_transfer(generate_uetr(), None, "RENT") for _ in range(500)]
+    numbered = [write_transfer(generate_uetr(), f"RENT-{number}", "RENT") for number in range(500)]
+    assert post_message(bank.urls[0], write_message(*equal, *numbered)) == [PAID] * 1000
     assert bank.send_each(write_transfer(None, None, "RENT", name="Other")) == [PAID]
-    assert len(bank.list_new_amounts()) == 41
+    assert len(bank.list_new_amounts()) == 1001
 
 
 def test_a_rejected_payment_is_corrected_under_a_new_uetr(bank: Bank) -> None:

@@ -6,9 +6,16 @@ use delmora_iso20022::{Agent, Reason, ReasonCode};
 use delmora_types::directory::DirectoryEntry;
 use delmora_types::{Configuration, MemberId};
 
+const NUMBER_ID_PREFIX: &str = "DLMR:";
+
 /// Returns the clearing id that names `member` by its number. Unlike its other ids, it never changes.
 pub(crate) fn format_number_id(member: MemberId) -> String {
-    format!("DLMR:{member}")
+    format!("{NUMBER_ID_PREFIX}{member}")
+}
+
+/// A listed id in the form of [`format_number_id`] could name another member, so it does not count.
+fn list_agent_ids(entry: &DirectoryEntry) -> impl Iterator<Item = &String> {
+    (entry.agent_ids.iter()).filter(|agent_id| !agent_id.starts_with(NUMBER_ID_PREFIX))
 }
 
 /// Finds members by their BICs and clearing ids.
@@ -21,7 +28,10 @@ impl Directory {
     /// Indexes the entries of `configuration`.
     pub fn new(configuration: Configuration) -> Self {
         let members = configuration.get_members().iter().flat_map(|member| {
-            let agent_ids = member.directory.iter().flat_map(|entry| &entry.agent_ids);
+            let agent_ids = member
+                .directory
+                .iter()
+                .flat_map(|entry| list_agent_ids(entry));
             agent_ids.map(|agent_id| (agent_id.clone(), member.id))
         });
         let listed =
@@ -41,7 +51,7 @@ impl Directory {
     pub(crate) fn get_agent_id(&self, member: MemberId) -> String {
         let agent_id = self
             .find_entry(member)
-            .and_then(|entry| entry.agent_ids.first());
+            .and_then(|entry| list_agent_ids(entry).next());
         (agent_id.cloned()).unwrap_or_else(|| format_number_id(member))
     }
 
@@ -79,5 +89,26 @@ impl Directory {
             _ => format!("no member has {} in the directory", agent.ids.join(" or ")),
         };
         Err(Reason::for_element(code, &agent.path, text))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::Parameters;
+    use delmora_types::dealer::deal_network;
+    use delmora_types::directory::DecryptionKey;
+
+    use super::*;
+
+    #[test]
+    fn a_number_names_no_other_member() {
+        let mut entry = DirectoryEntry::default();
+        let key = DecryptionKey::generate().compute_encryption_key();
+        entry.update_contents(vec!["DLMR:1".into()], key, 0);
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1")], 2).unwrap();
+        let genesis = network.genesis.with_directory(&[entry]).unwrap();
+        let directory = Directory::new(Configuration::clone(&genesis));
+        assert_eq!(directory.find_member("DLMR:1"), None);
+        assert_eq!(directory.get_agent_id(MemberId(0)), "DLMR:0");
     }
 }

@@ -19,6 +19,7 @@ use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
 use crate::id_kinds::IdKinds;
 use crate::open_bytes::MAX_OPEN_BYTES;
+use crate::payments::open_claims::OpenClaims;
 use crate::statement_reader::StatementReader;
 use crate::work::map_items;
 
@@ -57,6 +58,7 @@ pub struct Gateway {
     signing_error: RwLock<Option<String>>,
     pub(crate) key_ring: KeyRing,
     pub(crate) id_kinds: IdKinds,
+    pub(crate) open_claims: OpenClaims,
     pub(crate) statement: StatementReader,
     pub(crate) open_bytes: Arc<Semaphore>,
     pub(crate) readers: Arc<Semaphore>,
@@ -90,6 +92,7 @@ impl Gateway {
             signing_error: RwLock::new(Some("the signing key is not tested yet".into())),
             key_ring: KeyRing::new(member_key.id, keys, config.lost_encryption_keys.clone()),
             id_kinds: IdKinds::default(),
+            open_claims: OpenClaims::default(),
             statement: StatementReader::new(client.clone(), member_key.id),
             open_bytes: Arc::new(Semaphore::new(MAX_OPEN_BYTES)),
             readers: Arc::new(Semaphore::new(MAX_READER_COUNT)),

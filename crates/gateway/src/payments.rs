@@ -36,6 +36,7 @@ use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
 mod claims;
 pub(crate) mod comparison;
+pub(crate) mod open_claims;
 mod predecessors;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use delmora_client::{Error, Lookup, Resolution};
+use delmora_client::{Error, Lookup};
 use delmora_iso20022::{Amount, Reason, ReasonCode, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{IdKind, TransferBody};
@@ -14,6 +14,7 @@ use uuid::Uuid;
 
 use super::claims::{Claim, Claimant, Subject};
 use super::comparison::{Comparison, IdUse};
+use super::open_claims::ClaimOutcome;
 use super::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
 use crate::details::get_amount;
 use crate::statuses::{describe_other_use, report_pending, report_settled, report_uncompared};
@@ -100,7 +101,7 @@ fn is_refusal(error: &Error) -> bool {
 
 impl OpenMessage {
     /// Submits each claim whose winner is unknown, and removes those that need nothing more. After `deadline`, it
-    /// drops a candidate whose claim is refused. Returns whether another id has won any.
+    /// drops a candidate whose claim is refused. Returns whether any outcome was proved.
     async fn submit_claims(&self, candidates: &mut Vec<Candidate>, deadline: Instant) -> bool {
         let gateway = &*self.gateway;
         let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
@@ -109,7 +110,7 @@ impl OpenMessage {
             |claim| {
                 let parameters = directory.configuration.get_parameters();
                 let marker = claim.build_marker(gateway.member, parameters, now_ms);
-                gateway.client.submit_body(&marker, &gateway.secret_key)
+                gateway.submit_claim(&marker, claim.own)
             },
         ));
         let (mut futures, mut has_progress) = (futures.into_iter(), false);
@@ -120,25 +121,12 @@ impl OpenMessage {
                     candidate.claims.push(claim);
                     continue;
                 }
-                let winner = match futures.next().expect("each claim is submitted").await {
-                    Ok(Resolution::Finalized(_) | Resolution::Duplicate(_)) => continue,
-                    // No other form can have won it.
-                    Ok(Resolution::Expired { is_final: true }) => continue,
-                    Ok(
-                        Resolution::Conflict(finality)
-                        | Resolution::Cancelled(finality)
-                        | Resolution::LimitExceeded(finality),
-                    ) => Ok((finality.applied_transfer.as_ref()).and_then(Claimant::from_marker)),
-                    Ok(Resolution::Expired { .. }) => Err("the attempt expired".to_owned()),
-                    Err(error) => {
-                        is_refused |= is_refusal(&error);
-                        Err(error.to_string())
-                    }
-                };
-                has_progress |= winner.is_ok();
-                match winner {
-                    Ok(Some(winner)) if winner.id == candidate.id => continue,
-                    Ok(Some(winner))
+                let result = futures.next().expect("each claim is submitted").await;
+                has_progress |= result.is_ok();
+                match result {
+                    Ok(ClaimOutcome::Expired) => continue,
+                    Ok(ClaimOutcome::Won(winner)) if winner.id == candidate.id => continue,
+                    Ok(ClaimOutcome::Won(winner))
                         if claim.subject == Subject::Reference
                             && winner.is_distinct_from(&claim.own) =>
                     {
@@ -146,10 +134,11 @@ impl OpenMessage {
                             continue;
                         }
                     }
-                    Ok(Some(winner)) => claim.predecessor = Some(winner),
-                    Ok(None) => claim.advance_number(),
-                    Err(cause) => {
-                        let text = format!("the marker that claims its id is not proved: {cause}");
+                    Ok(ClaimOutcome::Won(winner)) => claim.predecessor = Some(winner),
+                    Ok(ClaimOutcome::OtherUse) => claim.advance_number(),
+                    Err(error) => {
+                        is_refused |= is_refusal(&error);
+                        let text = format!("the marker that claims its id is not proved: {error}");
                         self.set_status(candidate.index, report_pending(text));
                     }
                 }
