@@ -121,5 +121,5 @@ fn nil_and_type_arrive_and_leave_a_payment_the_same() {
     }
     let paid_by_0_5_0 = r#"<a xmlns="urn:x" id="1"><b></b><c xmlns="urn:e"></c></a>"#;
     let paid = Message::from_document(decode_content(paid_by_0_5_0, 1).unwrap()).unwrap();
-    assert!(message.has_same_transaction(0, &paid));
+    assert!(message.has_same_values(0, &paid));
 }
