@@ -89,5 +89,5 @@ def test_a_refusal_that_a_command_has_retried_is_not_reported_as_unpaid(tmp_path
         today = datetime.datetime.now(datetime.UTC).date()
         transfer = ("--to", 1, "--amount", "1", "--currency", "EUR", "--id", payment.uetr, "--date", today)
         run_delmora("transfer", "submit", *transfer, "--retry-refused", *network.options)
-        assert post_message(url, build_pacs008(payment)) == ["RJCT AM05"]
+        assert post_message(url, build_pacs008(payment)) == ["PDNG NARR"]
         assert post_message(url, build_pacs028(f"<OrgnlUETR>{payment.uetr}</OrgnlUETR>")) == ["PDNG NARR"]
