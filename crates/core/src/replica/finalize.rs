@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use delmora_types::governance::ProvedConfiguration;
 use delmora_types::{CertifiedBlock, ChainState, CommitCertificate, FinalizedBlock, Slot, View};
 
 use super::Replica;
@@ -135,7 +136,11 @@ impl Replica {
         if let Some(proof) =
             governance.build_proof(finalized.block.get_header(), &finalized.certificate)
         {
-            self.add_proofs(vec![(proof, governance.get_configurations()[1].clone())]);
+            let configuration = governance.get_configurations()[1].clone();
+            self.add_proofs(vec![ProvedConfiguration {
+                proof,
+                configuration,
+            }]);
         }
         self.prevent_rollback(&state);
         let context = &mut self.context;
@@ -212,6 +217,7 @@ impl Replica {
             .blocks
             .remove_old_slots(&mut self.store.pool, finalized);
         self.store.pool.remove_expired(finalized);
+        self.relay.remove_expired(&self.store.pool);
         self.state_exchange
             .request_dropped_state(context, &mut self.outbox);
         for peer in context.get_all_peers() {
