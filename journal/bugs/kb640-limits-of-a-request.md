@@ -1,6 +1,6 @@
 # KB640: the limits on what one request takes
 
-Found by a model tester. A request of 740 kB aborted a gateway, and another took a core for 33 s. This file covers the reader and the budgets; the copies of the header's values have their own.
+Found by a model tester. A request of 740 kB aborted a gateway, and another took a core for 33 s. This file covers the reader and the budgets; the copies of the header's values have [their own](kb640-header-copied-for-each-transaction.md).
 
 **Cause.** Names and children had no limit, and a request was charged only for its body. Its tree can take 128 times that, and a batch's header is copied into each transaction's details.
 
