@@ -69,3 +69,13 @@ The argument above assumed that a long outage must end without an operator; that
 since the rule is "over an hour past the tip", and the tip can be a slot ahead. The mutation `trust-boot-clock` fails it.
 
 **Limit.** Hosts that boot together with clocks up to an hour ahead, and stay wrong for the whole wait, put that time in the chain: they equal an outage of that length.
+
+## After release 0.5.0
+
+**Tried and undone: five minutes in place of the hour.** Clocks that stay half an hour ahead then no longer entered the chain. But every common outage of over five minutes needed `f + 1` operators,
+and `a_common_outage_of_over_an_hour_needs_f_plus_1_operators`, which also requires an unaided recovery below the hour, failed. A power loss of all hosts is an ordinary fault, and more than `f` wrong clocks are outside the model.
+The bug would also stay, for steps of up to five minutes.
+
+The cold store, which exposes snapshots ([KB31](kb31-fork-by-an-ended-set.md)), is no witness of the time: a directory has the host's clock, and the time of its last watermark is the outage's start in both runs.
+
+`a_common_reboot_into_clocks_that_stay_half_an_hour_ahead_never_reaches_the_chain` is expected to fail.

@@ -17,4 +17,10 @@ A far answer now only disputes an unconfirmed override: the validator stops sign
 
 A peer's watermark of the override was rejected as the proof, because a late peer of the stale case receives it too. So was an own signature in the far certificate: its absence shows nothing.
 
-**Limit.** A validator that stops before it has finalized any such block, and later skips them by a state sync, sets a floor as after a lost disk.
+## After release 0.5.0
+
+A validator that stopped before it had finalized any such block, and later skipped them by a state sync, set a floor as after a lost disk.
+Fixed: a validator with an unconfirmed override starts no state sync. Range sync executes the next blocks, at most `2W`, and the state sync follows.
+
+Range sync usually wins that race: in 84 simulated runs with lost replies no state arrived first. It does if the peers' cold stores hold those blocks and are down.
+`a_state_sync_skips_no_block_that_can_confirm_an_override` has that schedule, and fails without the fix. The cost is that such a validator waits until one peer serves those blocks.

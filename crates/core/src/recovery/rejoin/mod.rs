@@ -91,6 +91,7 @@ impl Rejoin {
             }
         }
         self.expire_override(context, outbox);
+        context.has_unconfirmed_override = self.guard.get_override().is_some();
     }
 
     pub fn get_state(&self) -> SigningState {
@@ -113,6 +114,7 @@ impl Rejoin {
     fn apply_trigger(&mut self, context: &mut Context, outbox: &mut Outbox, trigger: Trigger) {
         let (previous, returned) = (self.get_state(), self.get_returned_position());
         self.guard.apply_trigger(context, outbox, trigger, returned);
+        context.has_unconfirmed_override = self.guard.get_override().is_some();
         let state = self.get_state();
         // Messages were signed since the answers and since the operator's request, so neither covers them.
         if state != previous

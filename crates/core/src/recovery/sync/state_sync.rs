@@ -97,6 +97,7 @@ impl StateSync {
         let is_needed = !context.membership.has_retired(context.own_index)
             && is_index_complete
             && !is_installing
+            && !context.has_unconfirmed_override
             && is_far_behind(context);
         self.download
             .retain_pieces(|slot| is_needed && slot > context.chain.delivered);

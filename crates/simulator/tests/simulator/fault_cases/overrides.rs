@@ -300,6 +300,39 @@ fn a_long_outage_just_after_an_override_sets_no_floor() -> Verdict {
     Ok(())
 }
 
+/// KB235. The validator stops before its first block. At its return the peers' cold stores have the
+/// next blocks and are down, so a state would arrive before them.
+#[test]
+fn a_state_sync_skips_no_block_that_can_confirm_an_override() -> Verdict {
+    let mut scenario =
+        configure_validators(Scenario::new(1, 4), |config| config.max_replayed_slots = 0);
+    scenario.parameters.window = 8;
+    scenario.parameters.deduplication_window_ms = Some(5_000);
+    scenario.local_budget_bytes = Some(0);
+    let (mut simulation, stopped) = (start_network(scenario, 3_000)?, ValidatorIndex(2));
+    let slot = halt_by_two_lost_disks(&mut simulation)?;
+    let isolation =
+        simulation.start_fault(Fault::Partition(stopped.into(), LinkEffect::Disconnect))?;
+    simulation.override_signing_floor((2..4).into(), slot)?;
+    simulation.run_for(500)?;
+    let outage = simulation.start_fault(Fault::Crash(stopped.into(), Crash::Kill))?;
+    simulation.end_fault(isolation)?;
+    simulation.run_for(90_000)?;
+    let status = simulation.get_storage_status(ValidatorIndex(0)).unwrap();
+    assert!(status.last_cold_slot > slot + 16);
+
+    let store_outage = simulation.start_fault(Fault::ColdStoreOutage(simulation.get_all()))?;
+    simulation.end_fault(outage)?;
+    simulation.start_fault(Fault::Crash((0..1).into(), Crash::Kill))?;
+    simulation.run_for(5_000)?;
+    simulation.end_fault(store_outage)?;
+    simulation.run_for(30_000)?;
+    let report = simulation.get_report(stopped).unwrap();
+    assert!(!report.is_awaiting_floor, "an intact disk awaits a floor");
+    assert!(simulation.count_slots(5_000)? > 0);
+    Ok(())
+}
+
 /// Three validators return to backups of an override's slot, and an operator repeats the override.
 fn require_revocation(has_restarts: bool) -> Verdict {
     let mut scenario = Scenario::new(1, 4);
