@@ -6,7 +6,7 @@ use jiff::civil::Date;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::amount::Decimal;
-use crate::element::{Element, NAMESPACE_ATTRIBUTE, SCHEMA_INSTANCE_NAMESPACE, trim_white_space};
+use crate::element::{Element, NAMESPACE_ATTRIBUTE, trim_white_space};
 use crate::grammar::{ElementType, ValueType};
 
 fn parse_seconds(text: &str) -> Option<i64> {
@@ -66,8 +66,7 @@ fn format_value(text: &str, value_type: &ValueType) -> Option<String> {
     })
 }
 
-/// Returns the attributes by their namespaces instead of their prefixes, in order. It omits those of `xsi`, which
-/// release 0.5.0 dropped from the details that it paid.
+/// Returns the attributes by their namespaces instead of their prefixes, in order.
 fn list_attributes(element: &Element) -> Vec<(std::borrow::Cow<'static, str>, String)> {
     let expand_name = |name: &str| match name.split_once(':') {
         None => Some(name.to_owned()),

@@ -113,6 +113,15 @@ impl Element {
         attribute.map(|(_, value)| value.as_str())
     }
 
+    /// Returns the attributes without `xsi:nil`, `xsi:type` and their declarations, which come last. The details
+    /// that release 0.5.0 wrote lack those.
+    pub fn get_plain_attributes(&self) -> &[(Cow<'static, str>, String)] {
+        let index = (self.attributes.iter()).position(|(key, value)| {
+            key.starts_with("xmlns:") && value == SCHEMA_INSTANCE_NAMESPACE
+        });
+        &self.attributes[..index.unwrap_or(self.attributes.len())]
+    }
+
     /// Returns the first descendant at `path`, such as `PmtId/UETR`.
     pub fn find_element(&self, path: &str) -> Option<&Self> {
         path.split('/').try_fold(self, |parent, name| {
