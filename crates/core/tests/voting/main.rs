@@ -3,6 +3,7 @@
 mod attestations;
 mod coin_views;
 mod conflicts;
+mod decoding;
 mod every_view;
 mod harness;
 mod ingress;
@@ -11,5 +12,6 @@ mod overload;
 mod peers;
 mod proofs;
 mod repeated_offers;
+mod stale_records;
 mod verification;
 mod window;
