@@ -76,11 +76,11 @@ Without the ledger's rule, two of the tests fail. Without the refusal of a valid
 
 A faulty first validator could hide a member's post-dated time under version 3, and admit such an id after the switch, before the agreement.
 
-**Fix.** The client takes the latest time among `f + 1` listed validators, or all that answer. For 30 days after the switch it keeps checking an unmigrated member's dated ids up to that time against the statement. It cannot prove the agreement, and the scans were calculated at ten days for a year's blocks.
+**Fix.** The client takes the latest time among `f + 1` listed validators that agree, or else among all that answer ([KB863](kb863-long-statements-of-version-3.md) has the exception). For 30 days after the switch it keeps checking an unmigrated member's dated ids up to that time against the statement. It cannot prove the agreement, and the scans were calculated at ten days for a year's blocks.
 An absence of the whole id is no longer final while the member has not migrated and its statement cannot be read (KB512). The expiry is open, and a renewal or a cancellation migrates first.
 
 **Open.** After the switch, an id is sent unchecked if the statement is too long or unreadable. Refusing it would let one validator's false time stop a large member's payments. `a_post_dated_id_is_not_paid_again_if_the_statement_is_too_long_to_check` is expected to fail.
 Callers of the HTTP API have neither check.
 
 Tests: `a_faulty_first_validator_does_not_have_a_post_dated_id_paid_again` and `the_absence_of_a_whole_id_is_not_final_without_the_statement_or_the_migration`.
-Costs: one round trip before a process's first dated payment in those 30 days, or 2 s if a needed validator hangs. Under version 3, one validator's false time can make a member with over 2,000,000 transfers wait for the switch. Such a member's ended ids stay open until it has migrated.
+Costs: one round trip before a process's first dated payment in those 30 days, or 2 s if a needed validator hangs. The ended ids of a member with over 2,000,000 transfers stay open until it has migrated.

@@ -61,6 +61,8 @@ pub(super) struct PostDatedBound {
     pub until_ms: Option<u64>,
     /// Every validator that stated one at `fetched_at` had skipped slots.
     pub is_unknown: bool,
+    /// The highest time that `f + 1` validators reached at `fetched_at`, or half of those that answered.
+    pub majority_until_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -68,6 +70,8 @@ pub(super) struct MemberState {
     /// Whether the ledger provably remembers all of the member's ids.
     pub is_migrated: AtomicBool,
     pub history: tokio::sync::Mutex<History>,
+    /// Whether its statement exceeds `max_history_transfer_count`.
+    pub is_history_too_long: AtomicBool,
     pub post_dated: Mutex<PostDatedBound>,
     /// The migration that is running.
     pub migration: Mutex<Option<SharedMigration>>,
@@ -171,12 +175,10 @@ impl Identity {
         {
             self.pool.fetch_configuration().await?;
         }
-        (history.extend_through(
-            &self.pool,
-            member,
-            last_slot,
-            self.max_history_transfer_count,
-        ))
-        .await
+        let max_count = self.max_history_transfer_count;
+        let result = (history.extend_through(&self.pool, member, last_slot, max_count)).await;
+        let is_too_long = history.check_length(member, max_count).is_err();
+        (self.get_member(member).is_history_too_long).store(is_too_long, Relaxed);
+        result
     }
 }

@@ -1,14 +1,16 @@
 //! Turns the validators' answers into the status of a payment. Where protocol versions 2 and 3 may have
 //! paid an id and forgotten it, or paid it twice, the debtor's statement decides.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use delmora_types::api::{EvidenceVerifier, IdUse, MAX_KEYS_PER_LOOKUP, Verdict};
+use delmora_types::api::{
+    EvidenceVerifier, IdUse, MAX_KEYS_PER_LOOKUP, Verdict, compute_dated_deadline_ms,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Fingerprints, IdKind, IndexEntry, MemberId, Parameters, Slot};
 
 use super::context::Identity;
-use super::debits::Debit;
+use super::debits::{Debit, DebitReader};
 use super::history::History;
 use crate::bulk_lookup::{visit_lookups, visit_used_keys};
 use crate::id_state::{IdState, ProvedUse};
@@ -116,6 +118,17 @@ fn is_attempt_excluded(
         .map(|debit| IndexEntry::compute_retention_ms(&key, debit.timestamp_ms, window_ms))
         .max();
     deadline_ms < Some(history.next_start_ms) || deadline_ms <= retention_ms
+}
+
+/// Returns whether no attempt of the payment of `query` was valid before protocol version 4, which began at `switch_ms`.
+fn is_after_switch(query: &Query, switch_ms: u64, parameters: &Parameters) -> bool {
+    let window_ms = parameters.get_deduplication_window_ms();
+    let first_deadline_ms =
+        (query.first_date_ms).map(|date_ms| compute_dated_deadline_ms(date_ms, parameters));
+    // An eighth of the window covers the timestamps that are ahead of their slot's start.
+    let min_deadline_ms = switch_ms.saturating_add(window_ms + window_ms / 8);
+    query.get_deadline_ms(parameters) > Some(min_deadline_ms)
+        && first_deadline_ms.is_none_or(|deadline_ms| deadline_ms > min_deadline_ms)
 }
 
 /// Returns the result for an id that has no debit in the member's history.
@@ -312,15 +325,21 @@ impl Identity {
         let mut history = member_state.history.lock().await;
         // It is read first, so that `true` implies a history through the last slot of version 3.
         let has_switched = self.has_switched();
-        let update = self.update_history(member, &mut history).await;
+        let mut update = self.update_history(member, &mut history).await;
+        let mut scanned = None;
+        if matches!(update, Err(Error::Unsupported(_))) && self.is_known_migrated(member) {
+            let scan = self.scan_long_history(member, &mut items, results).await;
+            update = scan.map(|history| scanned = Some(history));
+        }
+        let debits = scanned.as_ref().unwrap_or(&history);
         for (index, query, state) in items {
-            results[index] = match (&update, select_debit(&query, &history, parameters), state) {
+            results[index] = match (&update, select_debit(&query, debits, parameters), state) {
                 (Err(error), _, state) => convert_unchecked_state(&query, state, error, parameters),
                 (_, None, IdState::Used(id_use)) => explain_open_use(id_use.finality.slot),
                 (_, None, state) => convert_unused_state(&query, state, parameters),
                 (_, Some((verdict, debit)), state) => {
                     let is_excluded = matches!(&state, IdState::Used(id_use) if id_use.decides_attempt)
-                        || is_attempt_excluded(&query, &history, has_switched, parameters);
+                        || is_attempt_excluded(&query, debits, has_switched, parameters);
                     match state {
                         _ if verdict != Some(Verdict::Finalized) && !is_excluded => {
                             explain_open_use(debit.slot)
@@ -338,6 +357,35 @@ impl Identity {
         }
         drop(history);
         self.fetch_receipts(&missing_receipts, results).await;
+    }
+
+    /// For a migrated member whose statement is too long to cache. It decides and removes the `items` whose
+    /// receipt suffices, and returns the debits of the others' ids.
+    async fn scan_long_history(
+        &self,
+        member: MemberId,
+        items: &mut Vec<(usize, Query, IdState)>,
+        results: &mut [PaymentResult],
+    ) -> Result<History, Error> {
+        let (last_slot, parameters) = (
+            self.require_switch("it").await?,
+            &self.pool.verifier.get_parameters(),
+        );
+        let mut reader =
+            DebitReader::new(&self.pool, member, last_slot.saturating_sub(1), last_slot);
+        let switch_ms = (reader.next_part().await?).map_or(u64::MAX, |part| part.next_start_ms);
+        let is_decided = |(_, query, state): &mut (usize, Query, IdState)| {
+            matches!(state, IdState::Used(id_use) if id_use.decides_attempt)
+                || is_after_switch(query, switch_ms, parameters)
+        };
+        for (index, query, state) in items.extract_if(.., is_decided) {
+            results[index] = convert_state(&query, state, parameters);
+        }
+        let ids = HashSet::from_iter(items.iter().map(|(_, query, _)| query.key.key.id));
+        match ids.is_empty() {
+            true => Ok(History::default()),
+            false => History::scan_ids(&self.pool, member, last_slot, &ids).await,
+        }
     }
 
     /// Sets the results of queries whose debit is known, once its receipt is verified.

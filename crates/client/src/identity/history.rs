@@ -1,11 +1,11 @@
 //! A member's debits before protocol version 4, cached in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use delmora_types::{MemberId, Slot};
 
-use super::debits::{Debit, DebitReader, count_transfers};
+use super::debits::{Debit, DebitPart, DebitReader, count_transfers};
 use crate::Error;
 use crate::pool::Pool;
 
@@ -41,6 +41,30 @@ impl History {
         }
     }
 
+    /// Reads a statement of any length through `last_slot`, and keeps only the debits of `ids`.
+    pub async fn scan_ids(
+        pool: &Arc<Pool>,
+        member: MemberId,
+        last_slot: Slot,
+        ids: &HashSet<[u8; 16]>,
+    ) -> Result<Self, Error> {
+        let (mut history, mut reader) = (
+            Self::default(),
+            DebitReader::new(pool, member, Slot(0), last_slot),
+        );
+        while let Some(mut part) = reader.next_part().await? {
+            part.debits.retain(|(id, _)| ids.contains(id));
+            history.add_part(part);
+        }
+        Ok(history)
+    }
+
+    fn add_part(&mut self, part: DebitPart) {
+        let debits = part.debits.into_iter();
+        (self.debits).extend(debits.map(|(id, debit)| ((id, debit.slot), debit)));
+        (self.last_slot, self.next_start_ms) = (part.last_slot, part.next_start_ms);
+    }
+
     /// Reads the statement through `last_slot`. It is cancel safe, and keeps the parts that it has read.
     pub async fn extend_through(
         &mut self,
@@ -56,9 +80,7 @@ impl History {
         self.check_length(member, max_transfer_count)?;
         let mut reader = DebitReader::new(pool, member, self.last_slot, last_slot);
         while let Some(part) = reader.next_part().await? {
-            let debits = part.debits.into_iter();
-            (self.debits).extend(debits.map(|(id, debit)| ((id, debit.slot), debit)));
-            (self.last_slot, self.next_start_ms) = (part.last_slot, part.next_start_ms);
+            self.add_part(part);
         }
         Ok(())
     }

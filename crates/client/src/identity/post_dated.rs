@@ -29,8 +29,14 @@ impl Identity {
 
     /// Returns whether the time in `key` is at most its member's `post_dated_until_ms`, as far as that is known.
     pub(super) fn may_be_post_dated(&self, key: TransferKey) -> bool {
-        let bound = *self.get_member(key.debtor_member).post_dated.lock();
-        bound.is_unknown || bound.until_ms.is_some() && key.get_time_ms() <= bound.until_ms
+        let member_state = self.get_member(key.debtor_member);
+        let bound = *member_state.post_dated.lock();
+        let is_within = |until_ms: Option<u64>| until_ms.is_some() && key.get_time_ms() <= until_ms;
+        match member_state.is_history_too_long.load(Relaxed) {
+            // No check can follow, so one validator's false time would stop the member's payments.
+            true => is_within(bound.majority_until_ms),
+            false => bound.is_unknown || is_within(bound.until_ms),
+        }
     }
 
     /// Returns whether [`Self::may_be_post_dated`] is current for `member`. An id that was paid after
@@ -44,7 +50,7 @@ impl Identity {
         })
     }
 
-    /// Takes the latest time among `f + 1` listed validators that know it, or all that answer. Release 0.4.0 refuses the request.
+    /// Asks all listed validators, until `f + 1` have given the only answer. Release 0.4.0 refuses the request.
     pub(super) async fn fetch_post_dated_time(&self, member: MemberId) -> Result<(), Error> {
         let (started_at, pool) = (Instant::now(), &self.pool);
         let path = &format!("/v1/identity-usage?member={member}");
@@ -55,36 +61,45 @@ impl Identity {
         };
         let mut responses =
             FuturesUnordered::from_iter((0..pool.connections.len()).map(fetch_usage));
-        let (mut answer, mut is_unknown, mut known_count) = (None, false, 0);
+        let (mut times_ms, mut known_times_ms) = (Vec::new(), Vec::new());
+        let required_count = pool.count_required_refusals();
         while let Some((endpoint, response)) = responses.next().await {
             match response {
                 Ok(usage) => {
                     let until_ms = (usage.members.first()).and_then(|row| row.post_dated_until_ms);
-                    let is_known = until_ms != Some(PostDatedTimes::MAX_TIME_MS);
-                    answer = answer.max(Some(until_ms.filter(|_| is_known)));
-                    is_unknown |= !is_known;
-                    known_count += usize::from(is_known);
-                    if known_count >= pool.count_required_refusals() {
-                        break;
+                    times_ms.push(until_ms);
+                    if until_ms != Some(PostDatedTimes::MAX_TIME_MS) {
+                        known_times_ms.push(until_ms);
                     }
                 }
                 Err(RequestError::Http { status, .. })
                     if matches!(u16::from(status), 403 | 404) =>
                 {
-                    answer.get_or_insert(None);
+                    times_ms.push(None);
                 }
                 Err(error) => pool.record_failure(endpoint, &error),
             }
+            if known_times_ms.len() >= required_count
+                && times_ms.iter().all(|time_ms| *time_ms == times_ms[0])
+            {
+                break;
+            }
         }
-        let until_ms = answer.ok_or_else(|| Error::Unavailable {
-            last_failure: pool.describe_last_failure(started_at),
-        })?;
+        if times_ms.is_empty() {
+            return Err(Error::Unavailable {
+                last_failure: pool.describe_last_failure(started_at),
+            });
+        }
+        times_ms.sort_unstable();
         let member_state = self.get_member(member);
         let mut bound = member_state.post_dated.lock();
         *bound = PostDatedBound {
             fetched_at: Some(started_at),
-            until_ms: bound.until_ms.max(until_ms),
-            is_unknown: is_unknown && known_count == 0,
+            is_unknown: known_times_ms.is_empty()
+                && times_ms.contains(&Some(PostDatedTimes::MAX_TIME_MS)),
+            until_ms: known_times_ms.into_iter().fold(bound.until_ms, Option::max),
+            majority_until_ms: times_ms
+                [times_ms.len() - required_count.min(times_ms.len().div_ceil(2))],
         };
         Ok(())
     }

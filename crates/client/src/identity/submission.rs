@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
-use delmora_types::{Configuration, IdKind, MemberId, Transfer};
+use delmora_types::{Configuration, IdKind, Marker, MemberId, Transfer};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 
@@ -216,7 +216,12 @@ impl Submissions {
     ) {
         let mut items = Vec::new();
         for (index, (attempt, caller)) in submissions.iter().enumerate() {
+            // Only a payment and its cancellation are valid under derived ids.
             if caller.query.is_none()
+                && matches!(
+                    attempt.transfer.as_ref().get_marker(),
+                    None | Some(Marker::Cancel)
+                )
                 && matches!(
                     results[index].status,
                     PaymentStatus::Expired { .. } | PaymentStatus::LimitExceeded
@@ -353,8 +358,11 @@ impl Submissions {
         {
             let update = identity.update_history(member, &mut history).await;
             // The known configuration can be a minute old, and after the switch no statement is needed.
+            // Nor does one validator's time count once the statement is known to be too long.
+            let is_safe =
+                |(attempt, _): &Submission| self.is_safe_to_send(&attempt.transfer, &configuration);
             if matches!(update, Err(Error::Unsupported(_)))
-                && identity.require_switch("it").await.is_ok()
+                && (submissions.iter().any(is_safe) || identity.require_switch("it").await.is_ok())
             {
                 return Ok(());
             }

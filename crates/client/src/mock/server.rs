@@ -82,6 +82,7 @@ impl Validator {
                 let until_ms = match behavior {
                     Behavior::SkippedSlots => Some(PostDatedTimes::MAX_TIME_MS),
                     Behavior::HiddenPostDating => None,
+                    Behavior::FalsePostDating => Some(PostDatedTimes::MAX_TIME_MS - 1),
                     _ => (self.chain.state.lock().ledger.get_post_dated_times().times)
                         .get_time_ms(member),
                 };

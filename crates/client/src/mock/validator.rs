@@ -60,6 +60,8 @@ pub enum Behavior {
     UnreadableUses,
     /// States that no id is post-dated, and admits those that are.
     HiddenPostDating,
+    /// States that every id is post-dated.
+    FalsePostDating,
     /// Proves the expiry of an attempt in place of that of its whole id.
     AttemptAbsences,
     /// Gives every derived id this status in a lookup, and follows the API otherwise.

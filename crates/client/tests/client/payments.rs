@@ -478,3 +478,19 @@ async fn no_expiry_is_computed_from_outdated_parameters_or_a_future_date() {
         assert!(result.unwrap_err().to_string().contains(expected));
     }
 }
+
+#[tokio::test]
+async fn an_import_marker_whose_dated_id_has_ended_is_finally_expired() {
+    let (network, date_ms) = start_with_old_payments(&[], 2).await;
+    let import = delmora_types::ImportedId {
+        id: [1; 16],
+        slot: delmora_types::Slot(1),
+        fingerprint: [0; 16],
+    };
+    let body = delmora_types::Marker::Import(vec![import])
+        .to_body(build_key(make_dated_id(date_ms, "a")), 0);
+    let result = start_client(&network)
+        .submit_body(&body, get_secret_key(&network))
+        .await;
+    assert_eq!(result, Ok(Resolution::Expired { is_final: true }));
+}

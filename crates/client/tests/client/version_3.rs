@@ -449,3 +449,57 @@ async fn the_absence_of_a_whole_id_is_not_final_without_the_statement_or_the_mig
     assert_eq!(result.status, PaymentStatus::Finalized, "{}", result.reason);
     assert_eq!(result.applied.unwrap().0.as_ref().get_id(), id);
 }
+
+/// KB863.
+#[tokio::test]
+async fn one_false_post_dated_time_does_not_stop_a_member_with_a_long_statement() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 0).await;
+    (network.finalize_transfers(&[create_transfer(&network)])).await;
+    network.set_behavior(3, Behavior::FalsePostDating);
+    (0..3).for_each(|index| {
+        network.set_behavior(index, Behavior::Delayed(Duration::from_millis(50)))
+    });
+    let client = start_client_with(&network, |config| config.max_history_transfer_count = 0);
+    expect_finality(
+        client
+            .submit_body(&build_body(), get_secret_key(&network))
+            .await,
+    );
+}
+
+/// KB864. Version 3 paid the id twice, and the ledger has imported the second payment.
+#[tokio::test]
+async fn a_migrated_member_with_a_long_statement_gets_final_answers_for_an_id_of_version_3() {
+    let network = MockNetwork::start_version_3(4, WINDOW_MS, 10 * WINDOW_MS).await;
+    let now_ms = get_unix_time_ms();
+    for (age, amount_minor) in [(10, 100), (8, 110)] {
+        network.set_lag_ms(age * WINDOW_MS).await;
+        let body = TransferBody {
+            amount_minor,
+            ..build_dated_body([1; 16], now_ms - age * WINDOW_MS)
+        };
+        (network.finalize_transfers(&[sign_body(&network, &body)])).await;
+    }
+    network.set_lag_ms(4 * WINDOW_MS).await;
+    network.switch_to_version_4().await;
+    network.set_lag_ms(0).await;
+    let client = start_client_with(&network, |config| config.max_history_transfer_count = 0);
+    (client
+        .migrate_member(MemberId(0), get_secret_key(&network))
+        .await)
+        .unwrap();
+    for (age, previous_age, expected) in [
+        (0, None, PaymentStatus::Conflict),
+        (5, None, PaymentStatus::PaidBeforeDate),
+        (0, Some(10), PaymentStatus::Finalized),
+    ] {
+        let compute_date_ms = |age: u64| now_ms - age * WINDOW_MS;
+        let payment = build_payment(
+            [1; 16],
+            compute_date_ms(age),
+            previous_age.map(compute_date_ms),
+        );
+        let result = submit_payment(&client, &network, &payment).await;
+        assert_eq!(result.status, expected, "{}", result.reason);
+    }
+}
