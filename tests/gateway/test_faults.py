@@ -1,17 +1,20 @@
 """Statuses against the ledger while gateways and validators fail."""
 
+import contextlib
 import http.client
+import itertools
 import random
 import signal
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
 from pathlib import Path
 
-from iso_messages import Payment, build_pacs008, list_statuses, parse_document, post_message
+from iso_messages import Payment, build_pacs008, generate_uetr, list_statuses, parse_document, post_message
 from network import Network, send_request, start_network, wait_until
+from plain_messages import get_date, write_message, write_transfer
 
 FAULT_DURATION_S = 20
 
@@ -97,3 +100,47 @@ def test_two_gateways_never_contradict_the_ledger(network: Network) -> None:
     for (uetr, amount), codes in answers.items():
         assert codes - {"PDNG"} == {"ACSC" if paid.get(str(uetr)) == Decimal(amount) else "RJCT"}, (uetr, amount)
     assert {"ACSC", "RJCT"} <= set().union(*answers.values())
+
+
+def test_the_forms_of_a_payment_are_paid_once_while_gateways_are_killed(network: Network) -> None:
+    """A kill between a claim and its payment leaves a predecessor that another form must cancel."""
+    gateways = [network.add_gateway(0, payment_timeout_ms="2000", dated_ids_from=get_date(-1)) for _ in range(2)]
+    answers: dict[tuple[int, int], set[str]] = defaultdict(set)
+    deadline, amounts = time.monotonic() + FAULT_DURATION_S, itertools.count(1)
+
+    def send_until_final(generator: random.Random, amount: int, uetr: str, form_index: int) -> None:
+        forms = [
+            write_transfer(uetr, f"00{amount}", amount=str(amount)),
+            write_transfer(None, str(amount), amount=str(amount))
+            if amount % 2
+            else write_transfer(uetr, str(amount), amount=str(amount), date=get_date(-1)),
+        ]
+        path = generator.choice(["/payments"] * 4 + ["/cancellations"])
+        while True:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                status, body = send_request(generator.choice(gateways).url + path, write_message(forms[form_index]))
+                if status == 200 and (code := list_statuses(parse_document(body))[0][:4]) != "PDNG":
+                    answers[amount, form_index].add(code)
+                    return
+            time.sleep(0.1)
+
+    def run_worker(seed: int) -> None:
+        generators = [random.Random(2 * seed + index) for index in (0, 1)]
+        with ThreadPoolExecutor(2) as pair:
+            while time.monotonic() < deadline:
+                amount, uetr = next(amounts), generate_uetr()
+                for _ in range(2):
+                    list(pair.map(send_until_final, generators, [amount] * 2, [uetr] * 2, (0, 1)))
+
+    with ThreadPoolExecutor(16) as executor:
+        workers, faults = [executor.submit(run_worker, seed) for seed in range(16)], random.Random(0)
+        while time.monotonic() < deadline:
+            time.sleep(faults.uniform(0.5, 2))
+            faults.choice(gateways).restart_process()
+        for worker in workers:
+            worker.result()
+
+    counts = Counter(int(row["amount_minor"]) // 100 for row in network.read_statement(0))
+    assert set(counts.values()) == {1}
+    assert {key: codes for key, codes in answers.items() if len(codes) > 1} == {}
+    assert {amount for (amount, _), codes in answers.items() if codes == {"ACSC"}} == set(counts)

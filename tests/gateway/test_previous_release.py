@@ -12,10 +12,21 @@ import pytest
 
 from generated_messages import DEFINITIONS, Transaction, write_batch
 from iso_messages import generate_uetr, post_message
-from network import Network, wait_until
+from network import Network, Server, wait_until
 from plain_messages import get_date, write_message, write_return, write_transfer
 
 PREVIOUS_BINARY = os.environ.get("DELMORA_0_5_0_BINARY", "")
+pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY, reason="DELMORA_0_5_0_BINARY is not set")
+
+
+def start_gateways(network: Network, is_dated: bool) -> tuple[Server, Server]:
+    """Returns a gateway of release 0.5.0, and a new one."""
+    settings = {"dated_ids_from": get_date(-1)} if is_dated else {}
+    old, new = (network.add_gateway(0, **settings) for _ in range(2))
+    old.command[0] = PREVIOUS_BINARY
+    old.restart_process()
+    wait_until(old.is_ready, "the gateway of 0.5.0 is ready")
+    return old, new
 
 
 def list_messages(generator: random.Random) -> list[tuple[bytes, list[int]]]:
@@ -39,15 +50,10 @@ def list_messages(generator: random.Random) -> list[tuple[bytes, list[int]]]:
     return messages
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY, reason="DELMORA_0_5_0_BINARY is not set")
 @pytest.mark.parametrize("is_dated", [False, True], ids=["permanent", "dated"])
 def test_both_releases_pay_a_message_once_and_agree_on_its_status(network: Network, is_dated: bool) -> None:
     """Each message goes to the old gateway first, to the new one first, or to both at once, and then to both again."""
-    settings = {"dated_ids_from": get_date(-1)} if is_dated else {}
-    old, new = (network.add_gateway(0, **settings) for _ in range(2))
-    old.command[0] = PREVIOUS_BINARY
-    old.restart_process()
-    wait_until(old.is_ready, "the gateway of 0.5.0 is ready")
+    old, new = start_gateways(network, is_dated)
     generator, statuses = random.Random(1), defaultdict[int, set[str]](set)
     messages = list_messages(generator)
     orders = [generator.choice([[old], [new], [old, new]]) for _ in messages]
@@ -67,3 +73,22 @@ def test_both_releases_pay_a_message_once_and_agree_on_its_status(network: Netwo
     assert len(counts) > len(statuses) / 2
     for amount, found in statuses.items():
         assert found - {"PDNG"} == {"ACSC" if counts[amount] else "RJCT"}, amount
+
+
+def test_the_previous_release_does_not_pay_a_dated_form_that_was_recognized(network: Network) -> None:
+    (old, new), uetr = start_gateways(network, is_dated=True), generate_uetr()
+    first, second = (write_message(write_transfer(uetr, date=get_date(day_count))) for day_count in (-1, 0))
+    assert post_message(new.url, first) == post_message(new.url, second) == ["ACSC"]
+    # The alias is submitted with the answer, and is final with the next payment.
+    assert post_message(new.url, write_message(write_transfer(generate_uetr()))) == ["ACSC"]
+    assert post_message(old.url, second) == ["RJCT AM05"]
+    assert len(network.read_statement(0)) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="KB506, KB507, KB508, KB639: release 0.5.0 neither writes nor reads claims")
+@pytest.mark.parametrize("old_index", [0, 1])
+def test_two_forms_are_paid_once_if_the_previous_release_gets_one(network: Network, old_index: int) -> None:
+    old, new = start_gateways(network, is_dated=False)
+    for index, uetr in enumerate([generate_uetr(), None]):
+        post_message((old if index == old_index else new).url, write_message(write_transfer(uetr, "TX-1")))
+    assert len(network.read_statement(0)) == 1
