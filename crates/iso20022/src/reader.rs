@@ -249,9 +249,7 @@ impl TreeBuilder {
             self.namespaces.push(namespace.to_owned());
         }
         let namespace_index = self.namespaces.len() - 1;
-        let mut attributes = read_attributes(start, resolver, limits)?;
-        attributes.sort_by_key(|attribute| attribute.namespace == SCHEMA_INSTANCE_NAMESPACE);
-        for attribute in attributes {
+        for attribute in read_attributes(start, resolver, limits)? {
             let (is_hint, is_type) = match attribute.get_expanded_name() {
                 // ISO's own elements have one type and are not nillable.
                 (SCHEMA_INSTANCE_NAMESPACE, name @ ("nil" | "type")) => {

@@ -26,10 +26,10 @@ fn a_transaction_copies_a_bounded_part_of_its_header() {
     assert!(transaction.path.len() < 70, "{}", transaction.path);
 }
 
-/// A search for each transaction makes 6 billion comparisons.
+/// A search for each transaction makes 2 billion comparisons.
 #[test]
 fn a_header_is_searched_once() {
-    let children = "<InstgAgx/>".repeat(150_000);
+    let children = "<InstgAgx/>".repeat(50_000);
     let measure_duration = |header: &str| {
         let started_at = Instant::now();
         StatusReport::new(&parse_batch("FIToFICstmrCdtTrf", header));

@@ -113,7 +113,7 @@ fn nil_and_type_arrive_and_leave_a_payment_the_same() {
     let bytes = encode_document(message.get_document(), &[], 4_096).unwrap();
     let xml = decode_document(&bytes, &[]).unwrap().write_xml();
     for expected in [
-        format!(r#"<a xmlns="urn:x" id="1" {XSI} xsi:type="t:A" xmlns:t="urn:t">"#),
+        format!(r#"<a xmlns="urn:x" {XSI} xsi:type="t:A" xmlns:t="urn:t" id="1">"#),
         format!(r#"<b {XSI} xsi:nil="true">"#),
         r#"xsi:type="default-namespace:C" xmlns:default-namespace="urn:x">"#.into(),
     ] {
