@@ -123,7 +123,7 @@ def test_a_statement_separates_uncapped_entries_and_streams_any_position(tmp_pat
 
 @contextlib.contextmanager
 def run_slowing_proxy(target_port: int, slowdown: threading.Event) -> Iterator[int]:
-    """Yields its port. From `slowdown` on, the target's output arrives at a third of its speed."""
+    """Yields its port. From `slowdown` on, the target's output arrives at two thirds of its speed."""
     start_times: list[float] = []
 
     async def copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_slowed: bool) -> None:
@@ -141,7 +141,7 @@ def run_slowing_proxy(target_port: int, slowdown: threading.Event) -> Iterator[i
                 now = time.monotonic()
                 if slowdown.is_set() and not start_times:
                     start_times.append(now)
-                chunks.put_nowait((now + 2 * (now - start_times[0]) if is_slowed and start_times else now, chunk))
+                chunks.put_nowait((now + (now - start_times[0]) / 2 if is_slowed and start_times else now, chunk))
         sender.cancel()
 
     async def serve_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -157,30 +157,39 @@ def run_slowing_proxy(target_port: int, slowdown: threading.Event) -> Iterator[i
             runner.get_loop().call_soon_threadsafe(stop.set)
 
 
+def start_observer(network: Network, source_url: str) -> Server:
+    directory = network.directory
+    (directory / "observer.toml").write_text(
+        f'name = "slow"\ngenesis_file = "genesis.json"\ndata_dir = "observer"\n'
+        f'sources = ["{source_url}"]\n[api]\nlisten = "127.0.0.1:0"\n'
+    )
+    observer = Server([BINARY, "observer", "--config", f"{directory}/observer.toml"], directory / "observer.log")
+    observer.start_process()
+    network.added_gateways.append(observer)
+
+    def find_ports() -> set[str]:
+        return set(re.findall(r"127\.0\.0\.1:(\d+)", observer.log_file.read_text())) - {
+            str(urlsplit(source_url).port),
+            "0",
+        }
+
+    wait_until(find_ports, "the observer logs its address")
+    observer.url = f"http://127.0.0.1:{find_ports().pop()}"
+    wait_until(observer.is_ready, "the observer is ready")
+    return observer
+
+
 def test_the_feed_overtakes_a_lagging_observer(network: Network) -> None:
     slowdown, directory = threading.Event(), network.directory
     with run_slowing_proxy(urlsplit(network.validators[0].url).port or 0, slowdown) as port:
-        (directory / "observer.toml").write_text(
-            f'name = "slow"\ngenesis_file = "genesis.json"\ndata_dir = "observer"\n'
-            f'sources = ["http://127.0.0.1:{port}"]\n[api]\nlisten = "127.0.0.1:0"\n'
-        )
-        observer = Server([BINARY, "observer", "--config", f"{directory}/observer.toml"], directory / "observer.log")
-        observer.start_process()
-        network.added_gateways.append(observer)
-
-        def find_ports() -> set[str]:
-            return set(re.findall(r"127\.0\.0\.1:(\d+)", observer.log_file.read_text())) - {str(port), "0"}
-
-        wait_until(find_ports, "the observer logs its address")
-        observer.url = f"http://127.0.0.1:{find_ports().pop()}"
-        wait_until(observer.is_ready, "the observer is ready")
+        observer = start_observer(network, f"http://127.0.0.1:{port}")
         original = directory / "gateway-1/bank.toml"
         original.with_name("observed.toml").write_text(f'observers = ["{observer.url}"]\n{original.read_text()}')
         url = network.add_gateway(1, client_config_file='"observed.toml"').url
 
         def send_payments() -> None:
             with ThreadPoolExecutor(8) as senders:
-                for _ in range(60):
+                for _ in range(120):
                     senders.submit(post_message, network.gateways[0].url, build_pacs008(Payment()))
                     time.sleep(0.25)
 
@@ -188,7 +197,37 @@ def test_the_feed_overtakes_a_lagging_observer(network: Network) -> None:
         with ThreadPoolExecutor() as executor:
             executor.submit(send_payments)
             page = {"last_number": 0}
-            while page["last_number"] < 60:
+            while page["last_number"] < 120:
                 page = json.loads(fetch_body(f"{url}/incoming?after={page['last_number']}"))
         observer_slot = json.loads(fetch_body(f"{observer.url}/v1/status"))["finalized_slot"]
         assert observer_slot < int(network.read_statement(1)[-1]["slot"])
+
+
+def test_a_key_that_lagging_validators_lack_defers_the_feed(network: Network) -> None:
+    directory = network.directory
+    # An observer without a source stands for a validator that is cut off from its peers.
+    lagging = start_observer(network, network.validators[3].url)
+    (directory / "gateway-1/lagging.toml").write_text(
+        f'genesis_file = "../genesis.json"\nkey_file = "member-key.json"\nstate_directory = "lagging"\n'
+        f'observers = ["{network.validators[0].url}"]\nendpoints = [{{ validator = 3, url = "{lagging.url}" }}]\n'
+    )
+    gateway = network.add_gateway(1, client_config_file='"lagging.toml"')
+    wait_until(gateway.is_ready, "the gateway is ready")
+    network.validators[3].kill_process()
+
+    (directory / "gateway-3").mkdir()
+    key = run_delmora("keygen", "encryption", "--key-file", directory / "gateway-3/decryption-key.json").split()[1]
+    network.apply_change("--directory-entry", f"3,{key},BANKZZ03")
+    (directory / "gateway-3/bank.toml").write_text((directory / "gateway-0/bank.toml").read_text())
+    member_key = json.loads((directory / "members.json").read_bytes())["members"][3]
+    (directory / "gateway-3/member-key.json").touch(mode=0o600)
+    (directory / "gateway-3/member-key.json").write_text(json.dumps({"version": 1} | member_key))
+    payer = network.add_gateway(3)
+    wait_until(payer.is_ready, "the new member's gateway is ready")
+    assert post_message(payer.url, build_pacs008(Payment(debtor_bic="BANKZZ03"))) == ["ACSC"]
+
+    for path in ("incoming", "notifications"):
+        assert send_request(f"{gateway.url}/{path}?after=0")[0] == 503
+    network.validators[3].restart_process()
+    wait_until(lambda: send_request(f"{gateway.url}/incoming?after=0")[0] == 200, "the feed continues")
+    assert [item["has_details"] for item in read_feed(gateway.url)] == [True]

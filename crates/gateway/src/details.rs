@@ -48,7 +48,7 @@ impl std::fmt::Display for DetailsError {
         match self {
             Self::TooLarge => write!(
                 formatter,
-                "the transaction's values exceed {MAX_PLAINTEXT_BYTES} bytes in compact form, or its SplmtryData has too many or too long namespaces"
+                "the transaction's values exceed {MAX_PLAINTEXT_BYTES} bytes in compact form, or its SplmtryData has too many or too long namespaces or an invalid Document"
             ),
             Self::Absent => write!(formatter, "the transfer has no valid ISO 20022 details"),
             Self::UnknownKey(member) => write!(

@@ -169,7 +169,12 @@ impl Gateway {
     ) -> Result<Vec<String>, HttpError> {
         let mut directory = self.get_directory();
         if (entries.iter()).any(|entry| self.key_ring.has_unknown_key(&directory, &entry.body)) {
-            directory = self.refresh_directory().await?;
+            // Only a directory that is in force proves that the debtor named a key that does not exist.
+            directory = self.get_current_directory().await.map_err(|error| {
+                HttpError::defer_request(format!(
+                    "a payment names an unknown encryption key, and the directory is not proved to be current: {error}"
+                ))
+            })?;
         }
         let _permit = self.statement.writers.acquire().await;
         let (mut texts, mut byte_size) = (Vec::new(), 0);

@@ -13,7 +13,7 @@ use crate::http_error::HttpError;
 /// All requests that are being read, whose payments are open, or whose response is not sent.
 pub(crate) const MAX_OPEN_BYTES: usize = 256_000_000;
 /// What a request costs beyond its body and its transactions.
-const REQUEST_BYTES: usize = 1_000;
+const REQUEST_BYTES: usize = 4_000;
 /// What a transaction costs beyond its details: its fields, its receipt and its part of the response.
 const TRANSACTION_BYTES: usize = 4_000;
 /// Details are in base64, in the plan, in the signed transfer and in the request to a validator.

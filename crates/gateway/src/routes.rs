@@ -93,17 +93,24 @@ async fn read_body(gateway: &Gateway, body: Body) -> Result<(Vec<u8>, Arc<OpenBy
             format!("the body exceeds {MAX_BODY_BYTES} bytes"),
         )),
     };
-    check_size(body.size_hint().lower() as usize)?;
+    let stated_size = body.size_hint().lower() as usize;
+    check_size(stated_size)?;
     let open_bytes = OpenBytes::reserve_request(&gateway.open_bytes)?;
-    let mut bytes = Vec::new();
+    open_bytes.add_bytes(stated_size)?;
+    let mut bytes = Vec::with_capacity(stated_size);
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(HttpError::reject_request)?;
         check_size(bytes.len() + chunk.len())?;
-        open_bytes.add_bytes(chunk.len())?;
+        let size = bytes.len() + chunk.len();
+        if size > bytes.capacity() {
+            // The allocator keeps the earlier buffer for some seconds, so its charge stays.
+            let capacity = (2 * size).min(MAX_BODY_BYTES);
+            open_bytes.add_bytes(capacity)?;
+            bytes.reserve_exact(capacity - bytes.len());
+        }
         bytes.extend_from_slice(&chunk);
     }
-    bytes.shrink_to_fit();
     Ok((bytes, open_bytes))
 }
 

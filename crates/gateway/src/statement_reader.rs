@@ -22,7 +22,7 @@ use crate::http_error::HttpError;
 use crate::statement_index::{Position, StatementIndex, Step};
 use crate::work::run_work;
 
-const MAX_CACHED_BYTES: usize = 128_000_000;
+const MAX_CACHED_BYTES: usize = 96_000_000;
 /// Old slots come in parts of 64 or more. The end of a larger part must not evict its start, which is read first.
 const MAX_CACHED_PART_BYTES: usize = MAX_CACHED_BYTES * 3 / 4;
 /// A page ends with the entry that reaches this size.

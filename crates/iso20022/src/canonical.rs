@@ -75,11 +75,11 @@ fn list_attributes(element: &Element) -> Vec<(std::borrow::Cow<'static, str>, St
         Some((prefix, name)) => {
             let declaration = format!("{NAMESPACE_ATTRIBUTE}:{prefix}");
             let namespace = element.get_attribute(&declaration).unwrap_or(prefix);
-            Some(format!("{namespace} {name}"))
+            (namespace != SCHEMA_INSTANCE_NAMESPACE).then(|| format!("{namespace} {name}"))
         }
     };
     let mut attributes = Vec::from_iter(
-        (element.get_plain_attributes().iter())
+        (element.attributes.iter())
             .filter_map(|(name, value)| Some((expand_name(name)?.into(), value.clone()))),
     );
     attributes.sort();

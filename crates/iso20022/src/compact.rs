@@ -133,7 +133,7 @@ pub fn encode_document(
         8,
     );
     encode_element(&document.root, document.get_type(), &mut writer)?;
-    writer.finish_stream()
+    (writer.finish_stream()).filter(|_| document.has_valid_nested_documents(&document.root, true))
 }
 
 /// The inverse of [`encode_document`]. Another member may have written `bytes`, so validate the result.
@@ -144,7 +144,7 @@ pub fn decode_document(bytes: &[u8], known_values: &[&str]) -> Option<Document> 
         version => format!("pacs.008.001.{version:02}"),
     })?;
     let root = decode_element("Document", root_type, &mut reader, &mut 0)?;
-    reader
-        .is_finished()
-        .then_some(Document { definition, root })
+    let document = Document { definition, root };
+    (reader.is_finished() && document.has_valid_nested_documents(&document.root, true))
+        .then_some(document)
 }

@@ -185,6 +185,29 @@ impl Document {
         })
     }
 
+    /// A schema validator also checks a `Document` of its own namespace inside `SplmtryData`. Returns whether each
+    /// one below `parent` is valid.
+    pub(crate) fn has_valid_nested_documents(
+        &self,
+        parent: &Element,
+        is_in_namespace: bool,
+    ) -> bool {
+        parent.children.iter().all(|child| {
+            let is_in_namespace = (child.get_attribute(NAMESPACE_ATTRIBUTE))
+                .map_or(is_in_namespace, |namespace| {
+                    namespace.strip_prefix(NAMESPACE_PREFIX) == Some(self.definition)
+                });
+            let is_valid = || {
+                let mut root = child.clone();
+                root.attributes
+                    .retain(|(name, _)| name != NAMESPACE_ATTRIBUTE);
+                validate_element(&mut root, self.get_type()).is_ok()
+            };
+            (!is_in_namespace || child.name != ROOT_NAME || is_valid())
+                && self.has_valid_nested_documents(child, is_in_namespace)
+        })
+    }
+
     /// Returns the XML, without prefixes or indentation.
     pub fn write_xml(&self) -> String {
         let mut output = String::with_capacity(self.root.estimate_byte_size() + 128);

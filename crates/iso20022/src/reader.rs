@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesStart, Event};
-use quick_xml::name::{NamespaceResolver, QName, ResolveResult};
+use quick_xml::name::{NamespaceResolver, ResolveResult};
 use quick_xml::{NsReader, XmlVersion};
 
 use crate::ParseError;
@@ -176,30 +176,6 @@ fn check_binding(name: &str, namespace: &str) -> Result<()> {
     }
 }
 
-/// The value of `xsi:type` is a name. Declares its prefix on `element`, which is in `element_namespace`.
-fn bind_type_name(
-    element: &mut Element,
-    element_namespace: &str,
-    resolver: &NamespaceResolver,
-    limits: &Limits,
-) -> Result<()> {
-    let index = element.attributes.len() - 1;
-    let mut name = trim_white_space(&element.attributes[index].1).to_owned();
-    let namespace = get_namespace(resolver.resolve_element(QName(&name)).0)?;
-    if !name.contains(':') {
-        if namespace == element_namespace {
-            return Ok(());
-        }
-        name.insert_str(0, "default-namespace:");
-    }
-    let namespace = decode_namespace(namespace, limits)?;
-    check_binding(&name, &namespace)?;
-    let (prefix, _) = name.split_once(':').expect("it has a prefix");
-    declare_prefix(element, check_name(prefix, limits)?, &namespace);
-    element.attributes[index].1 = name;
-    Ok(())
-}
-
 struct TreeBuilder {
     limits: Limits,
     /// Each open element, with the index of its namespace in `namespaces`.
@@ -250,23 +226,16 @@ impl TreeBuilder {
         }
         let namespace_index = self.namespaces.len() - 1;
         for attribute in read_attributes(start, resolver, limits)? {
-            let (is_hint, is_type) = match attribute.get_expanded_name() {
-                // ISO's own elements have one type and are not nillable.
-                (SCHEMA_INSTANCE_NAMESPACE, name @ ("nil" | "type")) => {
-                    (!self.is_in_supplement(), name == "type")
-                }
-                (namespace, _) => (namespace == SCHEMA_INSTANCE_NAMESPACE, false),
-            };
-            if is_hint {
+            // The others, such as `schemaLocation` and `type`, name what the creditor's validator may lack.
+            if let (SCHEMA_INSTANCE_NAMESPACE, name) = attribute.get_expanded_name()
+                && !(name == "nil" && self.is_in_supplement())
+            {
                 continue;
             }
             if let Some((prefix, _)) = attribute.key.split_once(':') {
                 declare_prefix(&mut element, prefix, &attribute.namespace);
             }
             (element.attributes).push((attribute.key.into(), attribute.value));
-            if is_type {
-                bind_type_name(&mut element, namespace, resolver, limits)?;
-            }
         }
         element.attributes.shrink_to_fit();
         // A namespace is copied to each element that uses it, so its length counts.

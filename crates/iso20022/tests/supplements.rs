@@ -106,20 +106,34 @@ fn no_document_breaks_the_rules_of_namespaces() {
 }
 
 #[test]
-fn nil_and_type_arrive_and_leave_a_payment_the_same() {
+fn nil_arrives_and_leaves_a_payment_the_same() {
     let declarations = format!(r#"{XSI} xmlns:t="urn:t" xmlns:e="urn:e""#);
     let content = r#"<a xmlns="urn:x" xsi:type="t:A" id="1" xsi:schemaLocation="a b"><b xsi:nil="true"/><e:c xsi:type="C"/></a>"#;
     let message = parse_valid(&build_xml(&declarations, content, 1));
     let bytes = encode_document(message.get_document(), &[], 4_096).unwrap();
     let xml = decode_document(&bytes, &[]).unwrap().write_xml();
-    for expected in [
-        format!(r#"<a xmlns="urn:x" {XSI} xsi:type="t:A" xmlns:t="urn:t" id="1">"#),
-        format!(r#"<b {XSI} xsi:nil="true">"#),
-        r#"xsi:type="default-namespace:C" xmlns:default-namespace="urn:x">"#.into(),
-    ] {
-        assert!(xml.contains(&expected), "{xml}");
-    }
+    let expected =
+        format!(r#"<a xmlns="urn:x" id="1"><b {XSI} xsi:nil="true"></b><c xmlns="urn:e">"#);
+    assert!(xml.contains(&expected), "{xml}");
     let paid_by_0_5_0 = r#"<a xmlns="urn:x" id="1"><b></b><c xmlns="urn:e"></c></a>"#;
     let paid = Message::from_document(decode_content(paid_by_0_5_0, 1).unwrap()).unwrap();
     assert!(message.has_same_values(0, &paid));
+}
+
+#[test]
+fn content_that_the_schema_declares_must_be_valid() {
+    let nested = SIMPLE.split_once("?>").unwrap().1.trim();
+    assert!(decode_content(nested, 1).is_some());
+    let invalid = nested.replace("SLEV", "NONE");
+    let other_version = invalid.replace("001.08", "001.09");
+    assert!(decode_content(&other_version, 1).is_some());
+    for content in [
+        &invalid,
+        &format!(r#"<a xmlns="urn:x">{invalid}</a>"#),
+        "<Document/>",
+    ] {
+        assert_eq!(decode_content(content, 1), None);
+    }
+    let message = parse_valid(&build_xml("", &invalid, 1));
+    assert_eq!(encode_document(message.get_document(), &[], 4_096), None);
 }
