@@ -32,9 +32,18 @@ The first build submitted each transaction's own marker. In a batch of 10,000 pa
 | 0.5.0, dated ids | 0 | 164, 166, 164 | 287, 289, 287 | 1.9, 2.2, 2.1 |
 | Claims, dated ids | up to 3 | 429, 430, 429 | 556, 558, 554 | 3.0, 3.3, 3.0 |
 
-**A payment takes one more slot, about 260 ms here,** and more on a real network, where it is a second finalization. The rate of 20,000 a second was not measured again.
+**A payment takes one more slot, about 260 ms here,** and more on a real network, where it is a second finalization.
 With permanent ids that is the price of KB508 alone, and a transaction with a UETR, no `TxId` and the `EndToEndId` `NOTPROVIDED` does not pay it.
 Sending claim and payment together would avoid the slot, but the form without a UETR could then come first and both would be paid.
+
+At higher rates, with permanent ids. The middle column is the new gateway with a message that needs no claim. Each cell has the three medians in ms, then the CPU seconds of the gateway and of the validators for a run of 6 s.
+
+| Rate | 0.5.0 | No claim | One claim |
+|---|---|---|---|
+| 4,000 | 192, 201, 226; 3.8 to 4.8; 3.1 to 3.4 | 192, 226, 248; 4.9 to 6.3; 2.9 to 3.3 | 480, 872, 534; 6.0 to 6.8; 5.5 to 6.0 |
+| 8,000 | 218, 270, 277; 4.8 to 6.5; 4.0 to 4.6 | 280, 366, 376; 6.9 to 7.8; 4.0 to 4.2 | 3,224, 2,486, 1,645; 8.3 to 9.5; 9.3 to 10.0 |
+
+A claim costs the validators about as much as a payment, and the four cores were saturated at 8,000 a second. The rate of 20,000 a second was not measured again.
 
 ## What remains
 

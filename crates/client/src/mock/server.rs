@@ -103,6 +103,7 @@ impl Validator {
                             .proofs
                             .iter()
                             .skip(known_count)
+                            .filter(|_| behavior != Behavior::WithheldConfigurations)
                             .cloned(),
                     ),
                     has_more: false,

@@ -34,6 +34,8 @@ pub enum Behavior {
     SkippedSlots,
     /// Streams blocks that commit to another configuration, and no chain proof.
     FalseConfigurations,
+    /// Serves no proof of a configuration, and follows the API otherwise.
+    WithheldConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
     OmittedSlotProofs,
     /// Answers each request for a slot's proof with that of slot 1.

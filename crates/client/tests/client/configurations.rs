@@ -66,3 +66,35 @@ async fn the_proof_of_an_earlier_slot_is_not_taken_for_a_current_one() {
     });
     assert!(client.fetch_current_hash().await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withheld_configuration_is_fetched_from_slow_validators() {
+    use delmora_client::mock::Behavior;
+    use delmora_types::governance::Operation;
+
+    let network = MockNetwork::start(4).await;
+    network.set_behavior(0, Behavior::WithheldConfigurations);
+    for index in 1..4 {
+        network.set_behavior(index, Behavior::Delayed(Duration::from_millis(2_200)));
+    }
+    let clients = [(); 2].map(|()| start_client(&network));
+    let id = MemberId(1);
+    network
+        .execute_change(vec![Operation::SuspendMember { id }])
+        .await;
+    let changed_slot = network.get_finalized_slot();
+    let proved_slot = changed_slot + (network.keys.genesis.get_parameters().window + 2);
+    network.wait_for_block(proved_slot).await;
+    let prove_current = async {
+        clients[0].prove_current_configuration().await.unwrap();
+        clients[0].get_configuration()
+    };
+    let fetch_after_commitments = async {
+        for slot in [changed_slot, proved_slot] {
+            clients[1].fetch_slot_proof(slot).await.unwrap();
+        }
+        clients[1].fetch_configuration().await.unwrap()
+    };
+    let (first, second) = tokio::join!(prove_current, fetch_after_commitments);
+    assert_eq!([first.get_number(), second.get_number()], [1, 1]);
+}
