@@ -128,3 +128,16 @@ def test_resends_survive_new_keys_and_a_moved_bic(network: Network) -> None:
 
     without_old_key = network.add_gateway(0, decryption_key_files='["new-key.json"]')
     assert post_message(without_old_key.url, build_pacs008(early_payment, cre_dt_tm=later_time)) == ["PDNG NARR"]
+
+
+def test_payments_continue_while_a_change_awaits_its_proof(network: Network) -> None:
+    url, keys = network.gateways[0].url, list_first_keys(network)
+    with ThreadPoolExecutor() as executor:
+        entries = (f"1,{keys[1]},OTHRZZ01", f"2,{keys[2]},BANKZZ02,BANKZZ01")
+        change = executor.submit(network.apply_change, "--directory-entry", *entries)
+        while not change.done():
+            assert post_message(url, build_pacs008(Payment())) == ["ACSC"]
+        change.result()
+    assert post_message(url, build_pacs008(Payment())) == ["ACSC"]
+    creditors = [row["creditor_member"] for row in network.read_statement(0)]
+    assert (creditors[0], creditors[-1], sorted(creditors)) == ("1", "2", creditors)
