@@ -6,7 +6,7 @@ use jiff::civil::Date;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::amount::Decimal;
-use crate::element::{Element, NAMESPACE_ATTRIBUTE, trim_white_space};
+use crate::element::{Element, NAMESPACE_ATTRIBUTE, SCHEMA_INSTANCE_NAMESPACE, trim_white_space};
 use crate::grammar::{ElementType, ValueType};
 
 fn parse_seconds(text: &str) -> Option<i64> {
