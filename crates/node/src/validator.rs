@@ -23,7 +23,7 @@ use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
 use crate::jobs::JobPool;
 use crate::ledger::start_ledger;
-use crate::memory::list_memory_budgets;
+use crate::memory::{compute_state_bytes, list_memory_budgets};
 use crate::metrics::build_registry;
 use crate::operator_request::serve_operator_requests;
 use crate::repair::start_repair;
@@ -98,7 +98,9 @@ impl Validator {
             thread_count: get_api_thread_count(get_core_count(config.max_cores)),
             ..Limits::default()
         };
-        let budgets = list_memory_budgets(&limits, &options, max_block_bytes);
+        let member_count = chain_state.get_statements().get_heads().len();
+        let state_bytes = compute_state_bytes(member_count, chain_state.get_settlement().is_some());
+        let budgets = list_memory_budgets(&limits, &options, max_block_bytes, state_bytes);
         let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
         tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
         let (inbox, commands) = Inbox::new();

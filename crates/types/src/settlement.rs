@@ -12,6 +12,7 @@ mod state;
 mod stored;
 mod terms;
 mod totals;
+mod totals_column;
 
 pub use account::{Account, CurrencyAccount, Cycle};
 pub use agent_key::{AGENT_KEY_FILE, create_agent_key};

@@ -54,14 +54,10 @@ pub struct CurrencyAccount {
 impl CurrencyAccount {
     /// Returns what counts against the cap. `cycles` are those of the account.
     pub fn compute_net_debit_minor(&self, cycles: &[Cycle]) -> i128 {
-        sum_unsettled(cycles, self.cycle_totals.iter().copied()).get_net_debit_minor()
+        let unsettled =
+            (self.cycle_totals.iter().zip(cycles)).filter(|(_, cycle)| !cycle.is_settled);
+        (unsettled.fold(Totals::default(), |sum, (totals, _)| sum + *totals)).get_net_debit_minor()
     }
-}
-
-/// Returns the sum of those `totals` whose element of `cycles` is not settled.
-pub(super) fn sum_unsettled(cycles: &[Cycle], totals: impl Iterator<Item = Totals>) -> Totals {
-    let unsettled = totals.zip(cycles).filter(|(_, cycle)| !cycle.is_settled);
-    unsettled.fold(Totals::default(), |sum, (totals, _)| sum + totals)
 }
 
 /// One member's caps and totals. It holds nothing about another member.
@@ -105,21 +101,25 @@ impl Account {
     pub fn compute_hash(&self) -> Hash {
         let open_totals = (self.currencies.iter()).flat_map(|account| account.cycle_totals.last());
         let mut message = Vec::new();
-        write_account_message(&self.compute_base_hash(), open_totals, &mut message);
+        write_account_message(
+            &self.compute_base_hash(),
+            open_totals.copied(),
+            &mut message,
+        );
         Hash::compute(&[&message])
     }
 }
 
 /// Appends the preimage of [`Account::compute_hash`] to `output`.
 #[inline]
-pub(super) fn write_account_message<'a>(
+pub(super) fn write_account_message(
     base_hash: &Hash,
-    open_totals: impl Iterator<Item = &'a Totals>,
+    open_totals: impl Iterator<Item = Totals>,
     output: &mut Vec<u8>,
 ) {
     output.push(ACCOUNT_TAG);
     output.extend_from_slice(&base_hash.0);
     for totals in open_totals {
-        BorshSerialize::serialize(totals, output).expect("a write to memory succeeds");
+        BorshSerialize::serialize(&totals, output).expect("a write to memory succeeds");
     }
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::account::CurrencyAccount;
-use super::totals::{CurrencyCode, Totals};
+use super::totals::CurrencyCode;
+use super::totals_column::TotalsColumn;
 use crate::{MemberId, Slot};
 
 /// One element for each member, in ascending order of id. States share it until it changes.
@@ -19,9 +20,9 @@ pub(super) struct Book {
     pub first_slot: Slot,
     pub default_cap_minor: u64,
     pub own_caps_minor: Arc<BTreeMap<MemberId, u64>>,
-    pub earlier_totals: Column<Totals>,
+    pub earlier_totals: TotalsColumn,
     /// One for each cycle of the state.
-    pub cycle_totals: Vec<Column<Totals>>,
+    pub cycle_totals: Vec<TotalsColumn>,
 }
 
 impl Book {
@@ -31,7 +32,7 @@ impl Book {
         member_count: usize,
         cycle_count: usize,
     ) -> Self {
-        let zeros = Arc::new(vec![Totals::default(); member_count]);
+        let zeros = TotalsColumn::from_zeros(member_count);
         Self {
             currency,
             first_slot,
@@ -46,12 +47,16 @@ impl Book {
         *(self.own_caps_minor.get(&member)).unwrap_or(&self.default_cap_minor)
     }
 
-    pub fn get_open_totals(&self) -> &[Totals] {
+    pub fn get_open_totals(&self) -> &TotalsColumn {
         self.cycle_totals.last().expect("one cycle is open")
     }
 
-    pub fn get_open_totals_mut(&mut self) -> &mut [Totals] {
-        Arc::make_mut(self.cycle_totals.last_mut().expect("one cycle is open")).as_mut_slice()
+    pub fn get_open_totals_mut(&mut self) -> &mut TotalsColumn {
+        self.cycle_totals.last_mut().expect("one cycle is open")
+    }
+
+    pub fn iter_columns(&self) -> impl Iterator<Item = &TotalsColumn> {
+        self.cycle_totals.iter().chain([&self.earlier_totals])
     }
 
     pub fn build_account(&self, member: MemberId, member_index: usize) -> CurrencyAccount {
@@ -59,27 +64,31 @@ impl Book {
             currency: self.currency,
             first_slot: self.first_slot,
             cap_minor: self.get_cap_minor(member),
-            earlier_totals: self.earlier_totals[member_index],
-            cycle_totals: Vec::from_iter(self.cycle_totals.iter().map(|all| all[member_index])),
+            earlier_totals: self.earlier_totals.get_row(member_index),
+            cycle_totals: Vec::from_iter(
+                self.cycle_totals
+                    .iter()
+                    .map(|all| all.get_row(member_index)),
+            ),
         }
     }
 
     /// Adds the oldest `removed_count` cycles to `earlier_totals`, and opens a cycle.
     pub fn open_cycle(&mut self, removed_count: usize) {
         for removed in self.cycle_totals.drain(..removed_count) {
-            let sums = Arc::make_mut(&mut self.earlier_totals).iter_mut();
-            (sums.zip(removed.iter())).for_each(|(sum, totals)| *sum = *sum + *totals);
+            let rows = self.earlier_totals.iter_rows().zip(removed.iter_rows());
+            self.earlier_totals = rows.map(|(sum, totals)| sum + totals).collect();
         }
-        let zeros = vec![Totals::default(); self.earlier_totals.len()];
-        self.cycle_totals.push(Arc::new(zeros));
+        let zeros = TotalsColumn::from_zeros(self.earlier_totals.get_row_count());
+        self.cycle_totals.push(zeros);
     }
 
     /// `old_indexes` has each member's former index, or `None` for a new member.
     pub fn reindex_members(&mut self, old_indexes: &[Option<usize>]) {
         for column in (self.cycle_totals.iter_mut()).chain([&mut self.earlier_totals]) {
-            let get_totals = |index: &Option<usize>| index.map(|index| column[index]);
+            let get_totals = |index: &Option<usize>| index.map(|index| column.get_row(index));
             let totals = old_indexes.iter().map(get_totals);
-            *column = Arc::new(totals.map(Option::unwrap_or_default).collect());
+            *column = totals.map(Option::unwrap_or_default).collect();
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The check of one block's payments against the caps (N2).
 
 use super::totals::CurrencyCode;
+use super::totals_column::TotalsColumn;
 use crate::search::find_sorted_index;
 use crate::{MemberId, TransferRef};
 
@@ -17,8 +18,10 @@ pub(super) fn find_parties(members: &[MemberId], transfer: TransferRef<'_>) -> O
 /// What each member may still pay in one currency: its cap minus its unsettled net debit.
 pub(super) struct Headroom<'a> {
     pub currency: CurrencyCode,
+    /// Without the payments of the open cycle.
+    pub base_minor: &'a [i128],
     /// Before the block.
-    pub initial_minor: &'a [i128],
+    pub open_totals: &'a TotalsColumn,
     /// Empty until the block has a payment in this currency.
     pub current_minor: Vec<i128>,
 }
@@ -47,7 +50,11 @@ impl CapCheck<'_> {
             return true;
         }
         if headroom.current_minor.is_empty() {
-            headroom.current_minor = headroom.initial_minor.to_vec();
+            let members = (headroom.base_minor.iter()).zip(headroom.open_totals.iter_rows());
+            headroom.current_minor =
+                Vec::from_iter(members.map(|(base_minor, totals)| {
+                    base_minor.wrapping_sub(totals.get_net_debit_minor())
+                }));
         }
         let current_minor = &mut headroom.current_minor;
         let is_within_cap = amount_minor <= current_minor[debtor];

@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::account::{Account, Cycle, sum_unsettled, write_account_message};
+use super::account::{Account, Cycle, write_account_message};
 use super::book::{Book, Column};
 use super::cap_check::{CapCheck, Headroom, find_parties};
 use super::record::{AgentAction, AgentRecord, CapSetting};
 use super::stored::{StoredSettlement, salt_shared_hash};
 use super::terms::{InitialSettlement, SettlementTerms};
+use super::totals_column::TotalsColumn;
 use crate::governance::{GovernanceRecord, Operation};
 use crate::{
     Batch, Block, Configuration, Hash, MemberId, MemberInfo, Outcome, Result, Signature, Slot,
@@ -20,8 +21,8 @@ pub struct SettlementState {
     stored: StoredSettlement,
     /// Those of the statement heads.
     members: Column<MemberId>,
-    /// For each book, the cap minus the unsettled net debit.
-    headrooms_minor: Vec<Column<i128>>,
+    /// For each book, the cap minus the net debit of the unsettled closed cycles. No payment changes it.
+    base_headrooms_minor: Vec<Column<i128>>,
     base_hashes: Column<Hash>,
     account_hashes: Column<Hash>,
     /// See [`StoredSettlement::hash_without_totals`].
@@ -58,7 +59,7 @@ impl SettlementState {
     fn derive_state(stored: StoredSettlement, members: Column<MemberId>) -> Self {
         let zero_hashes = Arc::new(vec![Hash([0; 32]); members.len()]);
         let mut state = Self {
-            headrooms_minor: (stored.books.iter())
+            base_headrooms_minor: (stored.books.iter())
                 .map(|_| Arc::new(vec![0; members.len()]))
                 .collect(),
             base_hashes: zero_hashes.clone(),
@@ -76,14 +77,15 @@ impl SettlementState {
     /// Derives again what an action changes for the members with `member_indexes`.
     fn derive_bases(&mut self, member_indexes: &[usize]) {
         for &index in member_indexes {
-            let base_hash = self.build_indexed_account(index).compute_base_hash();
-            Arc::make_mut(&mut self.base_hashes)[index] = base_hash;
-            for (book, headrooms_minor) in self.stored.books.iter().zip(&mut self.headrooms_minor) {
-                let totals = book.cycle_totals.iter().map(|column| column[index]);
-                let net_debit_minor =
-                    sum_unsettled(&self.stored.cycles, totals).get_net_debit_minor();
-                let cap_minor = i128::from(book.get_cap_minor(self.members[index]));
-                Arc::make_mut(headrooms_minor)[index] = cap_minor.wrapping_sub(net_debit_minor);
+            let account = self.build_indexed_account(index);
+            Arc::make_mut(&mut self.base_hashes)[index] = account.compute_base_hash();
+            let closed_cycles = &account.cycles[..account.cycles.len() - 1];
+            for (currency, column) in
+                (account.currencies.iter()).zip(&mut self.base_headrooms_minor)
+            {
+                let net_debit_minor = currency.compute_net_debit_minor(closed_cycles);
+                let cap_minor = i128::from(currency.cap_minor);
+                Arc::make_mut(column)[index] = cap_minor.wrapping_sub(net_debit_minor);
             }
         }
     }
@@ -100,7 +102,10 @@ impl SettlementState {
         for group in member_indexes.chunks(GROUP_SIZE) {
             buffer.clear();
             for &index in group {
-                let (start, totals) = (buffer.len(), columns.iter().map(|column| &column[index]));
+                let (start, totals) = (
+                    buffer.len(),
+                    columns.iter().map(|column| column.get_row(index)),
+                );
                 write_account_message(&self.base_hashes[index], totals, &mut buffer);
                 ranges.push(start..buffer.len());
             }
@@ -176,10 +181,11 @@ impl SettlementState {
 
     /// Returns the check for the next slot's payments, or `None` unless caps are enforced.
     pub fn start_cap_check(&self) -> Option<CapCheck<'_>> {
-        let books = self.stored.books.iter().zip(&self.headrooms_minor);
-        let currencies = books.map(|(book, initial_minor)| Headroom {
+        let books = self.stored.books.iter().zip(&self.base_headrooms_minor);
+        let currencies = books.map(|(book, base_minor)| Headroom {
             currency: book.currency,
-            initial_minor,
+            base_minor,
+            open_totals: book.get_open_totals(),
             current_minor: Vec::new(),
         });
         self.stored.terms.are_caps_enforced.then(|| CapCheck {
@@ -255,33 +261,32 @@ impl SettlementState {
     }
 
     fn add_payments(&mut self, block: &Block, outcomes: &[Outcome], changed: &mut MemberSet) {
-        // A book is copied at its first payment, and then written without a check of its sharing.
-        let books = self.stored.books.iter_mut().zip(&mut self.headrooms_minor);
-        let mut books = Vec::from_iter(books.map(|book| (book.0.currency, Some(book), None)));
+        // A book's open column is unpacked at its first payment.
+        let mut books = Vec::from_iter(self.stored.books.iter_mut().map(|book| (book, Vec::new())));
         for (transfer, outcome) in block.iter_transfers().zip(outcomes) {
             if *outcome != Outcome::Applied {
                 continue;
             }
             let book =
-                (books.iter_mut()).find(|(currency, ..)| currency.matches_transfer(transfer));
-            let (Some((_, shared, columns)), Some([debtor, creditor])) =
+                (books.iter_mut()).find(|(book, _)| book.currency.matches_transfer(transfer));
+            let (Some((book, totals)), Some([debtor, creditor])) =
                 (book, find_parties(&self.members, transfer))
             else {
                 continue;
             };
-            let (totals, headrooms_minor) = columns.get_or_insert_with(|| {
-                let (book, headrooms_minor) = shared.take().expect("a book is copied once");
-                (book.get_open_totals_mut(), Arc::make_mut(headrooms_minor))
-            });
+            if totals.is_empty() {
+                totals.extend(book.get_open_totals().iter_rows());
+            }
             let amount_minor = transfer.get_amount_minor();
             totals[debtor].sent_count += 1;
             totals[debtor].sent_minor += u128::from(amount_minor);
             totals[creditor].received_count += 1;
             totals[creditor].received_minor += u128::from(amount_minor);
-            headrooms_minor[debtor] -= i128::from(amount_minor);
-            headrooms_minor[creditor] += i128::from(amount_minor);
             changed.insert_index(debtor);
             changed.insert_index(creditor);
+        }
+        for (book, totals) in books.into_iter().filter(|(_, totals)| !totals.is_empty()) {
+            *book.get_open_totals_mut() = TotalsColumn::from_rows(&totals);
         }
     }
 

@@ -60,8 +60,7 @@ impl StoredSettlement {
     pub(super) fn validate_shape(&self, member_count: usize) -> Result<()> {
         let is_complete = |book: &Book| {
             book.cycle_totals.len() == self.cycles.len()
-                && (book.cycle_totals.iter().chain([&book.earlier_totals]))
-                    .all(|column| column.len() == member_count)
+                && (book.iter_columns()).all(|column| column.get_row_count() == member_count)
         };
         ensure!(
             (1..=MAX_CLOSED_CYCLE_COUNT + 1).contains(&self.cycles.len())

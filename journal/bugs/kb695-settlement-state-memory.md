@@ -1,0 +1,16 @@
+# KB695: the settlement state was in no memory budget
+
+Found by a model tester. With 20,000 members, 16 currencies and 16 closed cycles, validators took 1,105 to 1,436 MiB without any reader, and logged a budget of 1,016.
+
+**Cause.** Totals took 48 bytes for each member, currency and cycle. Each slot copied the open column and the headrooms of every currency with a payment, and 16 recent states are kept.
+
+**Fix.** A column stores each field in as many bytes as its largest value needs: none in a cycle without payments, and about 12 for a row otherwise. A slot unpacks and repacks only the open columns that it pays in.
+The stored headrooms exclude the open cycle, so no payment copies them. No hash or encoding changes. The logged budget has a row for the chain states.
+
+Rejected: sharing columns in pages. One full block can touch every page, so it lowers no bound.
+
+**Tests.** `sixteen_states_with_all_currencies_and_cycles_take_under_8_kb_for_each_member`, `a_column_has_the_rows_and_the_encoding_of_a_vector`.
+
+**What stays.** The other budgets already add up to 1,016 MiB, so the logged sum exceeds 1 GiB in a larger network than the default one: 1.7 GiB at 20,000 members with an agent.
+Taking the states' allowance from the clients' budget would leave the clients nothing. `budgets_for_20_000_members_with_settlement_add_up_to_less_than_one_gibibyte` is expected to fail.
+The row is an allowance at usual amounts, computed at the start. Each archive commit still writes the whole state.
