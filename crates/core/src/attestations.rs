@@ -59,6 +59,14 @@ impl QueuedAssertion {
     }
 }
 
+/// A validator's coverage claims have a queue of their own. Any member can repeat them at will, and
+/// they must not delay the absences that decide other members' transfers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RequesterKey {
+    validator: ValidatorIndex,
+    is_coverage: bool,
+}
+
 #[derive(Default)]
 struct Requester {
     /// Oldest first.
@@ -68,7 +76,7 @@ struct Requester {
 }
 
 struct RunningCheck {
-    requester: ValidatorIndex,
+    requester: RequesterKey,
     started_ms: u64,
 }
 
@@ -87,7 +95,7 @@ pub(crate) struct Attestations {
 /// Runs one check at a time, and shares that time equally among the requesters.
 #[derive(Default)]
 struct CheckQueue {
-    requesters: BTreeMap<ValidatorIndex, Requester>,
+    requesters: BTreeMap<RequesterKey, Requester>,
     /// The `virtual_time_ms` at which the latest check started.
     virtual_time_ms: u64,
     running_check: Option<RunningCheck>,
@@ -231,7 +239,11 @@ impl CheckQueue {
         assertion: Assertion,
         max_length: usize,
     ) {
-        let queue = &mut self.requesters.entry(sender).or_default().queue;
+        let key = RequesterKey {
+            validator: sender,
+            is_coverage: matches!(assertion, Assertion::Coverage(_)),
+        };
+        let queue = &mut self.requesters.entry(key).or_default().queue;
         if queue.len() == max_length {
             queue.pop_front();
         }
@@ -263,7 +275,7 @@ impl CheckQueue {
             .entry(requester)
             .or_default()
             .virtual_time_ms = self.virtual_time_ms + duration_ms + 1;
-        requester
+        requester.validator
     }
 
     /// Starts the check of the least served requester.
@@ -279,7 +291,7 @@ impl CheckQueue {
         let is_checkable = |queued: &QueuedAssertion| queued.is_checkable(context);
         let waiting = (self.requesters.iter_mut())
             .filter(|(_, requester)| requester.queue.front().is_some_and(is_checkable));
-        if let Some((&index, requester)) =
+        if let Some((&key, requester)) =
             waiting.min_by_key(|(_, requester)| requester.virtual_time_ms)
             && (outbox.timers)
                 .poll_deadline(Timer::Attestation, self.next_check_ms, context.now)
@@ -288,7 +300,7 @@ impl CheckQueue {
         {
             self.virtual_time_ms = self.virtual_time_ms.max(requester.virtual_time_ms);
             self.running_check = Some(RunningCheck {
-                requester: index,
+                requester: key,
                 started_ms: now_ms,
             });
             outbox.emit_action(Action::CheckAssertion(scope, assertion));
