@@ -4,38 +4,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use delmora_types::Slot;
 use delmora_types::api::BlockStreamItem;
-use delmora_types::{FinalizedBlock, Hash, Slot};
 use serde::Serialize;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::block_source::{BlockPosition, BlockSource};
 use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::connection::Caller;
-use crate::isolation::memory::{Priority, Reservation};
-use crate::isolation::scheduler::{Permit, WorkClass};
 use crate::proofs::{CHECKPOINT_POLL_INTERVAL, StreamProver};
 use crate::state::State;
 
-/// How long a response holds an encoding. A slower reader releases it and encodes the block again
-/// when it is writable, so stalled readers hold neither blocks nor permits.
-const ENCODING_HOLD_TIME: Duration = Duration::from_millis(500);
+/// How long a response holds a block. A slower reader releases it and reads it again when it is
+/// writable, so stalled readers hold neither blocks nor permits.
+const BLOCK_HOLD_TIME: Duration = Duration::from_millis(500);
 
 /// An inclusive range of slots. Without `to` it follows the chain.
 #[derive(Clone, Copy)]
 pub(crate) struct SlotRange {
     pub from: Slot,
     pub to: Option<Slot>,
-}
-
-/// A JSON line or binary frame of one block.
-pub(crate) struct EncodedBlock {
-    slot: Slot,
-    format: Format,
-    bytes: Bytes,
-    /// What bounds an encoding that is not shared: the client's memory, or else a permit.
-    _bound: Option<Result<Reservation, Permit>>,
 }
 
 /// Returns `value` as one line of JSON Lines.
@@ -46,59 +36,6 @@ pub(crate) fn encode_json_line(value: &impl Serialize) -> Bytes {
     line.into()
 }
 
-/// Encodes the block of a published `slot`. Readers near the tip share one encoding.
-pub(crate) async fn encode_block(
-    state: &State,
-    caller: &Caller,
-    slot: Slot,
-    format: Format,
-) -> Result<EncodedBlock, ApiError> {
-    let encode = move |block: Arc<FinalizedBlock>| match format {
-        Format::Json => encode_json_line(&*block),
-        Format::Binary => BlockStreamItem::Block(Arc::unwrap_or_clone(block))
-            .encode()
-            .into(),
-    };
-    let mut shared = None;
-    if let Some(recent) = state.chain.get_recent_block(slot) {
-        let cached = recent.encodings[format as usize].get().cloned();
-        let memory = caller.connection.memory.clone();
-        let job = move || {
-            let build_encoding = || match (format, encode(recent.block.clone())) {
-                // It takes up to twenty times the block's size, so the cache's limit does not bound it.
-                (Format::Json, bytes) => memory.share_buffer(bytes),
-                (Format::Binary, bytes) => Some(bytes),
-            };
-            (recent.encodings[format as usize].get_or_init(build_encoding)).clone()
-        };
-        shared = match cached {
-            Some(bytes) => bytes,
-            // This is one copy of the block. A job would return behind the block's responses.
-            None if format == Format::Binary => job(),
-            None => caller.run_job(WorkClass::Tip, job).await?,
-        };
-    }
-    let (bytes, bound) = if let Some(bytes) = shared {
-        (bytes, None)
-    } else {
-        let encoding = state
-            .chain
-            .process_block(caller, slot, WorkClass::Query, encode);
-        let (bytes, permit) = encoding.await?;
-        let reservation = caller.connection.memory.start_reservation();
-        match reservation.add_bytes(bytes.len(), Priority::Cache) {
-            Ok(()) => (bytes, Some(Ok(reservation))),
-            Err(_) => (bytes, permit.map(Err)),
-        }
-    };
-    Ok(EncodedBlock {
-        slot,
-        format,
-        bytes,
-        _bound: bound,
-    })
-}
-
 /// The producer of one response with blocks or their summaries.
 pub(crate) struct BlockWriter {
     pub state: Arc<State>,
@@ -107,44 +44,33 @@ pub(crate) struct BlockWriter {
 }
 
 impl BlockWriter {
-    /// Writes `encoded` from byte `offset` on.
+    /// Writes the block of `source`. A binary response starts at `frame_offset`.
     pub async fn write_block(
         &self,
-        mut encoded: EncodedBlock,
-        mut offset: usize,
+        mut source: BlockSource,
+        frame_offset: usize,
     ) -> Result<(), ApiError> {
-        let mut release_time = Instant::now() + ENCODING_HOLD_TIME;
-        while offset < encoded.bytes.len() {
-            let writing = self.body.write_chunk(&encoded.bytes[offset..]);
-            if let Ok(byte_count) = timeout_at(release_time, writing).await {
-                offset += byte_count;
-            } else {
-                encoded = self.reencode_when_writable(encoded).await?;
-                release_time = Instant::now() + ENCODING_HOLD_TIME;
+        let (slot, format, certificate_hash) =
+            (source.slot, source.format, source.certificate_hash);
+        let mut position = BlockPosition::new(format, frame_offset);
+        loop {
+            let release_time = Instant::now() + BLOCK_HOLD_TIME;
+            while let Ok(permit) = timeout_at(release_time, self.body.wait_until_writable()).await
+                && let Some(chunk) = source.read_chunk(&mut position, &self.caller)?
+            {
+                permit.send(Ok(chunk));
+                if position.is_at_end() {
+                    return Ok(());
+                }
+            }
+            drop(source);
+            drop(self.body.wait_until_writable().await);
+            source = BlockSource::open(&self.state, &self.caller, slot, format).await?;
+            if source.certificate_hash != certificate_hash {
+                let detail = format!("the certificate of slot {slot} changed during the response");
+                return Err(ApiError::service_unavailable(detail));
             }
         }
-        Ok(())
-    }
-
-    async fn reencode_when_writable(
-        &self,
-        encoded: EncodedBlock,
-    ) -> Result<EncodedBlock, ApiError> {
-        let (slot, format) = (encoded.slot, encoded.format);
-        let compute_hash = |bytes: Bytes| {
-            let job = move || Hash::compute(&[&bytes]);
-            self.caller.run_job(WorkClass::Query, job)
-        };
-        let expected_hash = compute_hash(encoded.bytes.clone()).await?;
-        drop(encoded);
-        drop(self.body.wait_until_writable().await);
-        let encoded = encode_block(&self.state, &self.caller, slot, format).await?;
-        // A block that was repaired from a peer in between can have another certificate.
-        if compute_hash(encoded.bytes.clone()).await? != expected_hash {
-            let detail = format!("the certificate of slot {slot} changed during the response");
-            return Err(ApiError::service_unavailable(detail));
-        }
-        Ok(encoded)
     }
 
     /// Writes the blocks of `range` in slot order (P3). With `with_proofs` it interleaves chain
@@ -186,8 +112,8 @@ impl BlockWriter {
                 continue;
             }
             sent_slot = sent_slot.next();
-            let encoded = encode_block(state, caller, sent_slot, format).await?;
-            self.write_block(encoded, 0).await?;
+            let source = BlockSource::open(state, caller, sent_slot, format).await?;
+            self.write_block(source, 0).await?;
         }
     }
 

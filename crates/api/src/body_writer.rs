@@ -52,18 +52,11 @@ impl BodyWriter {
         Ok(Body::from_stream(chunks))
     }
 
-    /// Writes the first chunk of `bytes` and returns its length. If cancelled, it writes nothing.
-    pub async fn write_chunk(&self, bytes: &[u8]) -> usize {
-        let chunk = &bytes[..bytes.len().min(self.chunk_bytes)];
-        // Copied, because a slice in the connection's buffer would pin all of `bytes`.
-        let permit = self.wait_until_writable().await;
-        permit.send(Ok(Bytes::copy_from_slice(chunk)));
-        chunk.len()
-    }
-
-    pub async fn write_all(&self, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            bytes = &bytes[self.write_chunk(bytes).await..];
+    pub async fn write_all(&self, bytes: &[u8]) {
+        for chunk in bytes.chunks(self.chunk_bytes) {
+            // Copied, because a slice in the connection's buffer would pin all of `bytes`.
+            let permit = self.wait_until_writable().await;
+            permit.send(Ok(Bytes::copy_from_slice(chunk)));
         }
     }
 

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use delmora_types::api::BlockSummary;
 use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::backend::{BackendError, ChainReader, ReceiptSource};
+use crate::block_source::SharedJson;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
@@ -21,13 +21,25 @@ use crate::transfers::path_search::PathSearches;
 
 /// Charged per block for its certificate and bookkeeping, so empty blocks are bounded too.
 const BLOCK_OVERHEAD_BYTES: usize = 32 << 10;
+/// The hash, the location and the outcome of a decoded transfer, and its share of its bundle's tables.
+const DECODED_TRANSFER_BYTES: usize = 64;
 const RECENT_SUMMARY_COUNT: usize = 256;
+
+/// Returns the memory of a block that was read from the archive.
+pub(crate) fn count_block_bytes(block: &FinalizedBlock) -> usize {
+    let extensions = (block.execution.as_ref()).map_or(&[][..], |record| &record.extensions);
+    block.block.get_byte_size()
+        + block.outcomes.len() * DECODED_TRANSFER_BYTES
+        + size_of_val(extensions)
+        + BLOCK_OVERHEAD_BYTES
+}
 
 /// A block with its encodings, which are built on first use and shared by all readers.
 pub(crate) struct RecentBlock {
     pub block: Arc<FinalizedBlock>,
-    /// By [`crate::format::Format`]. `None` if the clients' memory had no capacity for it.
-    pub encodings: [OnceLock<Option<Bytes>>; 2],
+    pub frame: OnceLock<Vec<u8>>,
+    /// It takes up to twenty times the block's size, so it is charged to the clients' memory.
+    pub json: OnceLock<SharedJson>,
     /// The applied transfers by member.
     pub body_locations: OnceLock<Vec<BodyLocation>>,
     receipts: OnceLock<BlockReceipts>,
@@ -119,7 +131,8 @@ impl Chain {
         let summary = (summary, Arc::new(SlotSummary::from(&*block)));
         let recent = Arc::new(RecentBlock {
             block: block.clone(),
-            encodings: Default::default(),
+            frame: OnceLock::new(),
+            json: OnceLock::new(),
             body_locations: OnceLock::new(),
             receipts: OnceLock::new(),
         });
@@ -169,38 +182,63 @@ impl Chain {
         slot: Slot,
         read: impl Fn(&dyn ChainReader, Slot) -> Result<T, BackendError> + Copy + Send + 'static,
     ) -> Result<T, ApiError> {
+        let classes = [WorkClass::Archive, WorkClass::ColdStore];
+        self.read_slot_as(caller, slot, classes, read).await
+    }
+
+    /// Like [`Self::read_slot`], with other classes of work.
+    pub async fn read_slot_as<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+        [local_class, cold_class]: [WorkClass; 2],
+        read: impl Fn(&dyn ChainReader, Slot) -> Result<T, BackendError> + Clone + Send + 'static,
+    ) -> Result<T, ApiError> {
         // The slot can move to the cold store while the job waits.
-        let reader = self.reader.clone();
-        let read_local = move || reader.is_slot_local(slot).then(|| read(&*reader, slot));
-        let result = match caller.run_job(WorkClass::Archive, read_local).await? {
+        let (reader, read_copy) = (self.reader.clone(), read.clone());
+        let read_local = move || (reader.is_slot_local(slot)).then(|| read_copy(&*reader, slot));
+        let result = match caller.run_job(local_class, read_local).await? {
             Some(result) => result,
             None => {
                 let reader = self.reader.clone();
                 caller
-                    .run_job(WorkClass::ColdStore, move || read(&*reader, slot))
+                    .run_job(cold_class, move || read(&*reader, slot))
                     .await?
             }
         };
         result.map_err(|cause| describe_read_failure(slot, cause))
     }
 
-    /// Runs `job` on the block of a published `slot`. A block that is not recent is read under the
-    /// returned permit, which bounds the number of such blocks in memory.
+    /// Reads the block of a published `slot` under the returned permit, which bounds the number of
+    /// such blocks in memory.
+    pub async fn load_stored_block(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+    ) -> Result<(Arc<FinalizedBlock>, Permit), ApiError> {
+        let permit = self.acquire_block_permit(caller, slot).await?;
+        Ok((self.load_archived_block(caller, slot).await?, permit))
+    }
+
+    /// Runs `job` on the block of a published `slot`.
     pub async fn process_block<T: Send + 'static>(
         &self,
         caller: &Caller,
         slot: Slot,
         class: WorkClass,
         job: impl FnOnce(Arc<FinalizedBlock>) -> T + Send + 'static,
-    ) -> Result<(T, Option<Permit>), ApiError> {
-        let (block, permit) = match self.get_recent_block(slot) {
-            Some(recent) => (recent.block.clone(), None),
+    ) -> Result<T, ApiError> {
+        let (block, permit) = match self
+            .get_recent_block(slot)
+            .map(|recent| recent.block.clone())
+        {
+            Some(block) => (block, None),
             None => {
-                let permit = self.acquire_block_permit(caller, slot).await?;
-                (self.load_archived_block(caller, slot).await?, Some(permit))
+                let (block, permit) = self.load_stored_block(caller, slot).await?;
+                (block, Some(permit))
             }
         };
-        caller.run_job(class, move || (job(block), permit)).await
+        (caller.run_job(class, move || (job(block), permit)).await).map(|(output, _)| output)
     }
 
     /// Runs `job` on the receipts of a published `slot`, as `class` if its block is recent.

@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use delmora_types::api::{PROBLEM_CONTENT_TYPE, Problem};
+use delmora_types::api::{MAX_DETAIL_BYTES, PROBLEM_CONTENT_TYPE, Problem, truncate_message};
 use parking_lot::Mutex;
 
 use crate::log_throttle::LogThrottle;
@@ -16,20 +16,6 @@ pub(crate) const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1"
 
 /// The longest `reason` of a malformed transfer, and the longest `field` of a problem.
 pub(crate) const MAX_REASON_BYTES: usize = 200;
-const MAX_DETAIL_BYTES: usize = 1000;
-
-/// Replaces the middle of a `message` that exceeds `max_bytes`. A decoder's message quotes the
-/// client's input with escapes, at up to six times its size.
-pub(crate) fn truncate_message(message: String, max_bytes: usize) -> String {
-    const ELLIPSIS: &str = "...";
-    if message.len() <= max_bytes {
-        return message;
-    }
-    let part_bytes = (max_bytes - ELLIPSIS.len()) / 2;
-    let head = &message[..message.floor_char_boundary(part_bytes)];
-    let tail = &message[message.ceil_char_boundary(message.len() - part_bytes)..];
-    [head, ELLIPSIS, tail].concat()
-}
 
 /// A refusal of a whole request.
 #[derive(Clone, Debug, thiserror::Error)]

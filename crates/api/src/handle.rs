@@ -73,6 +73,7 @@ impl Api {
             is_ready: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             genesis,
+            genesis_json: Default::default(),
             reader,
             health,
             attester,

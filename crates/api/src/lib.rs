@@ -4,7 +4,9 @@
 //! serves it with a [`Server`]. `docs/api.md` describes the endpoints.
 
 mod access;
+mod attestations;
 mod backend;
+mod block_source;
 mod block_stream;
 mod body_writer;
 mod chain;

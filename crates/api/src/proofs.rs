@@ -40,7 +40,7 @@ fn find_anchoring_slot(state: &State, slot: Slot) -> Option<Slot> {
 
 /// G7: returns whether a client that knows the set in force accepts `f + 1` such `signatures`.
 pub(crate) fn is_signed_by_current_set(state: &State, signatures: &SignatureSet) -> bool {
-    let chain_state = state.reader.get_chain_state();
+    let chain_state = state.get_tip();
     chain_state
         .get_configuration()
         .has_honest_signer(signatures)

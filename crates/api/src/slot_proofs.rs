@@ -8,6 +8,7 @@ use delmora_types::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::attestations::gather_signatures;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
@@ -128,23 +129,18 @@ async fn attest_outcomes(
     caller: &Caller,
     slot: Slot,
 ) -> Result<ExecutionProof, ApiError> {
-    let class = match state.reader.is_slot_local(slot) {
-        true => WorkClass::Attestation,
-        false => WorkClass::HistoryAttestation,
-    };
-    let _permit = (caller.connection.jobs).acquire_permit(class).await?;
     let job = |finalized: Arc<FinalizedBlock>| finalized.compute_outcomes_root();
-    let (outcomes_root, _) = state
+    let outcomes_root = state
         .chain
         .process_block(caller, slot, WorkClass::Query, job)
         .await?;
-    let request = state
-        .get_attester()?
-        .request_attestations(Assertion::Outcomes {
-            slot,
-            outcomes_root,
-        });
-    let signatures = request.await.map_err(|_| {
+    let assertion = Assertion::Outcomes {
+        slot,
+        outcomes_root,
+    };
+    let needs_history = !state.reader.is_slot_local(slot);
+    let request = gather_signatures(state, caller, assertion, needs_history);
+    let signatures = request.await?.ok_or_else(|| {
         ApiError::service_unavailable(format!(
             "fewer than f + 1 validators attested the outcomes of slot {slot}"
         ))

@@ -1,10 +1,11 @@
 //! The state that all requests share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use delmora_types::Genesis;
+use bytes::Bytes;
 use delmora_types::api::{Impairment, Status, ValidatorState};
+use delmora_types::{Genesis, Slot};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -13,6 +14,7 @@ use crate::chain::Chain;
 use crate::error::ApiError;
 use crate::finality_maximum::FinalityMaximum;
 use crate::follower_queue::FollowerQueue;
+use crate::isolation::charged::StateGuard;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
 use crate::record_throttle::RecordThrottle;
@@ -24,6 +26,8 @@ use crate::{Attester, ChainReader, HealthReporter, Limits};
 
 pub(crate) struct State {
     pub genesis: Genesis,
+    /// All responses share it.
+    pub genesis_json: OnceLock<Bytes>,
     pub reader: Arc<dyn ChainReader>,
     pub health: Arc<dyn HealthReporter>,
     pub attester: Option<Arc<dyn Attester>>,
@@ -52,6 +56,16 @@ pub(crate) struct State {
 const MIN_ADMITTING_VERSION: u32 = 3;
 
 impl State {
+    /// See [`ChainReader::get_chain_state`].
+    pub fn get_tip(&self) -> StateGuard {
+        self.reader.get_chain_state().into()
+    }
+
+    /// See [`ChainReader::get_recent_state`].
+    pub fn get_recent_state(&self, slot: Slot) -> Option<StateGuard> {
+        self.reader.get_recent_state(slot).map(StateGuard::from)
+    }
+
     /// Fails if this server only serves reads.
     pub fn get_admitter(&self) -> Result<&Arc<Admitter>, ApiError> {
         let admitter = self.admitter.as_ref().ok_or_else(|| {
@@ -59,7 +73,7 @@ impl State {
                 "this server is a read-only observer; submit transfers and records to a validator",
             )
         })?;
-        let tip = self.reader.get_chain_state();
+        let tip = self.get_tip();
         let version = tip.get_configuration().get_protocol_version();
         if version < MIN_ADMITTING_VERSION {
             return Err(ApiError::service_unavailable(format!(
@@ -75,7 +89,7 @@ impl State {
     }
 
     pub fn compute_scaled_limits(&self) -> Limits {
-        let tip = self.reader.get_chain_state();
+        let tip = self.get_tip();
         let parameters = tip.get_configuration().get_parameters();
         self.limits.scale_to_block_size(parameters.max_block_bytes)
     }

@@ -15,6 +15,7 @@ use crate::block_stream::encode_json_line;
 use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
+use crate::isolation::charged::Charged;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::{Priority, Reservation};
 use crate::isolation::scheduler::WorkClass;
@@ -58,7 +59,7 @@ fn check_range(
     state: &State,
     StatementRange { member, from, .. }: StatementRange,
 ) -> Result<Slot, ApiError> {
-    let chain_state = state.reader.get_chain_state();
+    let chain_state = state.get_tip();
     let configuration = chain_state.get_governance().get_latest();
     if configuration.find_member(member).is_none() {
         return Err(ApiError::not_found(
@@ -147,7 +148,8 @@ async fn read_page_ahead(
 }
 
 fn count_page_bytes(slots: &[StatementSlot]) -> usize {
-    slots.iter().map(StatementSlot::count_bytes).sum()
+    let count_bytes = |slot: &StatementSlot| slot.count_bytes() + size_of_val(&slot.transfers[..]);
+    slots.iter().map(count_bytes).sum()
 }
 
 impl StatementStream {
@@ -187,9 +189,8 @@ impl StatementStream {
     /// Returns the head before the range, from the nearest known one. Statements begin at `first_slot`.
     async fn compute_start_head(&self, first_slot: Slot) -> Result<StatementHead, ApiError> {
         let last_slot = self.range.from.saturating_sub(1);
-        let recent = self.state.reader.get_recent_state(last_slot);
-        if let Some((head, _)) =
-            recent.and_then(|state| state.get_statements().build_proof(self.range.member))
+        if let Some((head, _)) = (self.state.get_recent_state(last_slot))
+            .and_then(|state| state.get_statements().build_proof(self.range.member))
         {
             return Ok(head);
         }
@@ -204,7 +205,7 @@ impl StatementStream {
             let member = self.range.member;
             let page = load_page(&self.state, &self.caller, member, slot.next(), last_slot).await?;
             slot = page.last_slot;
-            let append_slots = move |slots: Vec<StatementSlot>| {
+            let append_slots = move |slots: &[StatementSlot]| {
                 slots
                     .iter()
                     .fold(head, |head, slot| head.append_step(&slot.compute_step()))
@@ -220,7 +221,7 @@ impl StatementStream {
         slot: Slot,
     ) -> Result<Option<(StatementHead, Vec<Sibling>)>, ApiError> {
         let (reader, member) = (&self.state.reader, self.range.member);
-        if let Some(state) = reader.get_recent_state(slot) {
+        if let Some(state) = self.state.get_recent_state(slot) {
             return Ok(state.get_statements().build_proof(member));
         }
         if !slot.0.is_multiple_of(reader.get_statement_period()) {
@@ -237,19 +238,19 @@ impl StatementStream {
     async fn process_page<T: Send + 'static>(
         &self,
         StatementPage { slots, last_slot }: StatementPage,
-        job: impl FnOnce(Vec<StatementSlot>) -> T + Send + 'static,
+        job: impl FnOnce(&[StatementSlot]) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
         if slots.iter().map(|slot| slot.transfers.len()).sum::<usize>() <= MAX_INLINE_TRANSFER_COUNT
         {
-            return Ok(job(slots));
+            return Ok(job(&slots));
         }
-        let reservation = self.caller.connection.memory.start_reservation();
-        reservation.add_bytes(count_page_bytes(&slots), Priority::Admission)?;
+        let (memory, byte_count) = (&self.caller.connection.memory, count_page_bytes(&slots));
+        let slots = Charged::build(memory, byte_count, Priority::Admission, || slots)?;
         let class = match last_slot == self.state.chain.get_finalized_slot() {
             true => WorkClass::Tip,
             false => WorkClass::Query,
         };
-        self.caller.run_job(class, move || job(slots)).await
+        self.caller.run_job(class, move || job(&slots)).await
     }
 
     /// Writes the whole response. After the range it continues with steps, up to the next proof.
@@ -325,10 +326,10 @@ impl StatementStream {
             self.last_number += slot.transfers.len() as u64;
         }
         let (format, mut output) = (self.format, std::mem::take(&mut self.output));
-        let encode_slots = move |slots: Vec<StatementSlot>| {
+        let encode_slots = move |slots: &[StatementSlot]| {
             for slot in slots {
                 let frame = match is_in_range {
-                    true => StatementFrame::Entries(slot),
+                    true => StatementFrame::Entries(slot.clone()),
                     false => StatementFrame::Step(slot.compute_step()),
                 };
                 append_frame(&mut output, format, &frame);
@@ -341,9 +342,13 @@ impl StatementStream {
 
     async fn flush_output(&mut self, body: &BodyWriter) -> Result<(), ApiError> {
         if !self.output.is_empty() {
-            let reservation = self.caller.connection.memory.start_reservation();
-            reservation.add_bytes(self.output.capacity(), Priority::Completion)?;
-            body.write_all(&std::mem::take(&mut self.output)).await;
+            let (memory, output) = (
+                &self.caller.connection.memory,
+                std::mem::take(&mut self.output),
+            );
+            let output =
+                Charged::build(memory, output.capacity(), Priority::Completion, || output)?;
+            body.write_all(&output).await;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 
 mod flow_control;
 mod governance;
+mod message;
 mod request;
 mod result;
 mod result_encoding;
@@ -20,6 +21,7 @@ pub use flow_control::{
     FlowState, Impairment, MAX_PADDING_BYTES, MEMBER_HEADER, Progress, RESPOND_ON_IMPAIRMENT_HEADER,
 };
 pub use governance::{ChangeStatus, ConfigurationProofPage, KeyGeneration, RecordRequest};
+pub use message::{MAX_DETAIL_BYTES, truncate_message};
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use result_encoding::PartialResponse;

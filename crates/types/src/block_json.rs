@@ -3,12 +3,15 @@
 //! Applied and skipped transfers are listed separately. The `index` of each skipped transfer and
 //! `batch_transfer_counts` restore the block order and the batches, so every hash can be rechecked.
 
+mod cursor;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::cursor::BlockJsonCursor;
 use crate::error::ensure;
 use crate::{
     Batch, Block, ChainLink, CommitCertificate, Error, ExecutionRecord, FinalizedBlock, Hash,
-    Header, Outcome, Result, SignatureSet, Slot, Transfer, ValidatorIndex, View,
+    Header, Outcome, Result, SignatureSet, Slot, Transfer, TransferRef, ValidatorIndex, View,
 };
 
 #[derive(Serialize, Deserialize, utoipa::ToSchema)]
@@ -56,56 +59,61 @@ crate::schema::delegate_schema!("Block", FinalizedBlock, BlockJson<String>);
 
 impl Serialize for FinalizedBlock {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut transfers, mut skipped) = (Vec::with_capacity(self.outcomes.len()), Vec::new());
+        let mut json = BlockJson::from_block_without_transfers(self);
         for (index, (transfer, outcome)) in self.iter_outcomes().enumerate() {
             match outcome {
-                Outcome::Applied => transfers.push(transfer),
-                reason => skipped.push(SkippedJson {
+                Outcome::Applied => json.transfers.push(transfer),
+                reason => json.skipped.push(SkippedJson {
                     index,
                     reason,
                     transfer,
                 }),
             }
         }
+        json.serialize(serializer)
+    }
+}
+
+impl BlockJson<TransferRef<'_>> {
+    fn from_block_without_transfers(finalized: &FinalizedBlock) -> Self {
         let Header {
             slot,
             proposer,
             timestamp_ms,
             batches_root,
             anchor,
-        } = *self.block.get_header();
+        } = *finalized.block.get_header();
         let CommitCertificate {
             view, signatures, ..
-        } = self.certificate.clone();
-        let json = BlockJson {
+        } = finalized.certificate.clone();
+        Self {
             slot,
-            block_hash: self.block.get_block_hash(),
-            parent_chain_hash: self.parent_chain_hash,
-            chain_hash: self.link.chain_hash,
+            block_hash: finalized.block.get_block_hash(),
+            parent_chain_hash: finalized.parent_chain_hash,
+            chain_hash: finalized.link.chain_hash,
             timestamp_ms,
             proposer,
             batches_root,
             anchor,
-            window_start_ms: self.link.window_start_ms,
-            batch_transfer_counts: self
+            window_start_ms: finalized.link.window_start_ms,
+            batch_transfer_counts: finalized
                 .block
                 .get_batches()
                 .iter()
                 .map(Batch::get_transfer_count)
                 .collect(),
-            records: (self
+            records: (finalized
                 .block
                 .get_batches()
                 .iter()
                 .filter_map(Batch::get_record))
             .map(hex::encode)
             .collect(),
-            transfers,
-            skipped,
+            transfers: Vec::new(),
+            skipped: Vec::new(),
             certificate: CertificateJson { view, signatures },
-            execution: self.execution.clone(),
-        };
-        json.serialize(serializer)
+            execution: finalized.execution.clone(),
+        }
     }
 }
 

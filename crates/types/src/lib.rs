@@ -71,6 +71,7 @@ pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attesta
 pub use batch::{Batch, IdRange};
 pub use block::{Block, Header, Manifest};
 pub use block_hashes::BlockHashes;
+pub use block_json::BlockJsonCursor;
 pub use bundle::{BundleHeader, UnsignedBundle};
 pub use certificate::{
     CertifiedBlock, ChainProof, Checkpoint, CommitCertificate, ExecutionCertificate,

@@ -1,4 +1,4 @@
-//! Open sockets by client. At a limit, a new socket replaces one of the client that has most.
+//! Open sockets by client. At a limit, a new socket replaces the longest idle one of the clients that have most.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -70,15 +70,25 @@ impl<T: TableEntry> ConnectionTable<T> {
     /// that holds all the others.
     pub fn evict_entry(&self, client: &ClientId, max_count: usize) -> Option<ClientId> {
         let mut table = self.0.lock();
-        let (owner, entries) = match table.by_client.get_key_value(client) {
-            Some(own) if own.1.len() >= max_count - max_count / 4 => own,
-            _ if table.count < max_count => return None,
-            _ => (table.by_client.iter())
-                .max_by_key(|(owner, entries)| (entries.len(), *owner == client))?,
-        };
-        let (&key, _) = entries
-            .iter()
-            .min_by_key(|(_, entry)| (entry.has_requests(), entry.get_socket().get_write_time()))?;
+        let own_count = table.by_client.get(client).map_or(0, HashMap::len);
+        let is_over_share = own_count > 0 && own_count >= max_count - max_count / 4;
+        if !is_over_share && table.count < max_count {
+            return None;
+        }
+        let top_count = table.by_client.values().map(HashMap::len).max()?;
+        let candidates = (table.by_client.iter())
+            .filter(|(owner, entries)| match is_over_share {
+                true => *owner == client,
+                false => entries.len() == top_count,
+            })
+            .flat_map(|(owner, entries)| entries.iter().map(move |entry| (owner, entry)));
+        let (owner, (&key, _)) = candidates.min_by_key(|(owner, (_, entry))| {
+            (
+                entry.has_requests(),
+                *owner != client,
+                entry.get_socket().get_write_time(),
+            )
+        })?;
         let owner = owner.clone();
         table.remove_entry(&owner, key)?.get_socket().close_socket();
         Some(owner)

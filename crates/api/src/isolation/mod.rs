@@ -3,6 +3,7 @@
 
 pub(crate) mod admission_window;
 pub(crate) mod batcher;
+pub(crate) mod charged;
 pub(crate) mod client;
 pub(crate) mod connection;
 pub(crate) mod connection_table;

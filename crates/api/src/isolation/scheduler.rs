@@ -31,6 +31,12 @@ pub(crate) enum WorkClass {
     Attestation,
     /// The same for an assertion that can wait for the peers' cold stores.
     HistoryAttestation,
+    /// An open request about a coverage, besides one of those two permits. It takes no thread.
+    Coverage,
+    /// Decoding or encoding a whole chain state, which is in memory only during the job.
+    LocalState,
+    /// The same for a state in the cold store.
+    ColdState,
     /// Block reads from the local disk.
     Archive,
     /// Reads from the cold store, which may not answer for a long time.
@@ -53,6 +59,9 @@ impl WorkClass {
             | Self::Archive
             | Self::ColdStore => [1, 2, 2],
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
+            Self::LocalState | Self::ColdState => [1, 1, 1],
+            // Half of the permits for attestations stay free for absences.
+            Self::Coverage => [2, 2, 8],
             Self::Attestation | Self::HistoryAttestation => {
                 [ATTESTATIONS_PER_CLIENT, ATTESTATIONS_PER_CLIENT, 16]
             }

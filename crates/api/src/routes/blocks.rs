@@ -12,7 +12,8 @@ use utoipa::IntoParams;
 use super::extract::{Context, Path, Query, StreamCheck, UncheckedContext, parse_slot};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
-use crate::block_stream::{BlockWriter, SlotRange, encode_block};
+use crate::block_source::{BLOCK_CHUNK_BYTES, BlockSource};
+use crate::block_stream::{BlockWriter, SlotRange};
 use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
@@ -20,7 +21,6 @@ use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
 
 pub(super) const JSON_LINES_CONTENT_TYPE: &str = "application/x-ndjson";
 const DEFAULT_PROOF_TIMEOUT_MS: u64 = 2000;
-const BLOCK_CHUNK_BYTES: usize = 32 << 10;
 const SUMMARY_CHUNK_BYTES: usize = 1 << 10;
 
 fn spawn_writer<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
@@ -60,13 +60,11 @@ pub(super) async fn get_block(
             format!("slot {slot} has no block; slots count from 1 and {finalized_slot} are final");
         return Err(ApiError::not_found("slot", detail).with_limit(finalized_slot.0));
     }
-    let encoded = encode_block(&context.state, &context.caller, slot, format).await?;
-    let offset = match format {
-        Format::Json => 0,
-        Format::Binary => BlockStreamItem::PREFIX_BYTES,
-    };
+    let source = BlockSource::open(&context.state, &context.caller, slot, format).await?;
     let body = spawn_writer(context, BLOCK_CHUNK_BYTES, async move |writer| {
-        writer.write_block(encoded, offset).await
+        writer
+            .write_block(source, BlockStreamItem::PREFIX_BYTES)
+            .await
     })?;
     Ok(build_response(format.get_content_type(), body))
 }

@@ -63,7 +63,7 @@ async fn respond_with_job<T: serde::Serialize>(
     responses((status = OK, description = "The configuration", content((Configuration = "application/json")))),
 )]
 pub(super) async fn get_configuration(context: Context) -> Result<Response, ApiError> {
-    let job = |state: &State| Ok(state.reader.get_chain_state().get_configuration().clone());
+    let job = |state: &State| Ok(state.get_tip().get_configuration().clone());
     respond_with_job(&context, job).await
 }
 
@@ -100,7 +100,7 @@ pub(super) async fn list_proofs(
     responses((status = OK, description = "The state", content((ChangeStatus = "application/json")))),
 )]
 pub(super) async fn get_change_status(context: Context) -> Result<Response, ApiError> {
-    let job = |state: &State| Ok(ChangeStatus::from(&*state.reader.get_chain_state()));
+    let job = |state: &State| Ok(ChangeStatus::from(&*state.get_tip()));
     respond_with_job(&context, job).await
 }
 
@@ -116,7 +116,7 @@ pub(super) async fn get_change_status(context: Context) -> Result<Response, ApiE
 pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError> {
     let encode = |state: &State| {
         let slot = state.chain.get_finalized_slot();
-        let chain_state = state.reader.get_recent_state(slot).filter(|_| slot.0 > 0);
+        let chain_state = state.get_recent_state(slot).filter(|_| slot.0 > 0);
         let chain_state = chain_state.ok_or_else(|| {
             ApiError::service_unavailable(format!("no schedule of slot {slot} is in memory"))
         })?;
@@ -146,7 +146,7 @@ pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError>
 pub(super) async fn check_change(context: Context, body: Body) -> Result<Response, ApiError> {
     let body = read_body(&context, body, MAX_BODY_BYTES).await?;
     let job = move |state: &State| {
-        let tip = state.reader.get_chain_state();
+        let tip = state.get_tip();
         records::check_change(state, &tip, decode_json(&body)?)?;
         Ok(ChangeStatus::from(&*tip))
     };
@@ -166,7 +166,7 @@ pub(super) async fn check_change(context: Context, body: Body) -> Result<Respons
 pub(super) async fn check_effect(context: Context, body: Body) -> Result<Response, ApiError> {
     let body = read_body(&context, body, MAX_BODY_BYTES).await?;
     let job = move |state: &State| {
-        let tip = state.reader.get_chain_state();
+        let tip = state.get_tip();
         (tip.check_effect(&decode_json(&body)?)).map_err(records::convert_error)?;
         Ok(ChangeStatus::from(&*tip))
     };
@@ -200,7 +200,7 @@ pub(super) async fn submit_record(context: Context, body: Body) -> Result<Respon
             }
             (result, _) => result,
         }?;
-        let tip = state.reader.get_chain_state();
+        let tip = state.get_tip();
         records::admit_record(state, &tip, request.into())?;
         Ok(ChangeStatus::from(&*tip))
     };

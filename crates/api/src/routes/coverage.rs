@@ -6,8 +6,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::{Context, Path, Query, parse_field};
+use crate::attestations::gather_signatures;
 use crate::error::ApiError;
-use crate::isolation::scheduler::WorkClass;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -45,8 +45,7 @@ pub(super) async fn get_coverage(
         let detail = format!("slot {last_slot} is not finalized");
         return Err(ApiError::not_found("to", detail));
     }
-    let tip = state.reader.get_chain_state();
-    let first_id_ms = (tip.get_absence_rules())
+    let first_id_ms = (state.get_tip().get_absence_rules())
         .and_then(|rules| rules.find_first_covered_ms(member))
         .ok_or_else(|| {
             let detail = format!("member {member} has not migrated to protocol version 4");
@@ -72,13 +71,9 @@ pub(super) async fn get_coverage(
         last_slot,
         chain_hash: summary.link.chain_hash,
     };
-    let class = match state.reader.is_slot_local(after_slot.next()) {
-        true => WorkClass::Attestation,
-        false => WorkClass::HistoryAttestation,
-    };
-    let _permit = (caller.connection.jobs).acquire_permit(class).await?;
-    let request = (state.get_attester()?).request_attestations(Assertion::Coverage(claim));
-    let signatures = request.await.map_err(|_| {
+    let needs_history = !state.reader.is_slot_local(after_slot.next());
+    let request = gather_signatures(&state, &caller, Assertion::Coverage(claim), needs_history);
+    let signatures = request.await?.ok_or_else(|| {
         ApiError::service_unavailable("fewer validators than a quorum attested the coverage")
     })?;
     Ok(Json(CoverageCertificate { claim, signatures }))

@@ -37,7 +37,7 @@ pub(super) fn insert_flow_headers(
 ) {
     let window = member.map(|member| state.pending.table.get_window(member));
     let limit_window = |window: WindowState| {
-        let tip = state.reader.get_chain_state();
+        let tip = state.get_tip();
         let burst_bytes =
             (tip.get_configuration().get_parameters().max_block_bytes / 2).max(MIN_BURST_BYTES);
         let connection_bytes =

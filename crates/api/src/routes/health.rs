@@ -13,7 +13,9 @@ use utoipa::IntoParams;
 use super::extract::{Context, Query, parse_slot};
 use super::flow_headers::{find_flow_member, insert_flow_headers};
 use super::response_body::build_response;
+use crate::block_stream::encode_json_line;
 use crate::error::ApiError;
+use crate::format::Format;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::state::State;
@@ -83,7 +85,8 @@ pub(super) async fn get_slot_trace(
     responses((status = OK, description = "The genesis", content((Genesis = "application/json")))),
 )]
 pub(super) async fn get_genesis(Shared(state): Shared<Arc<State>>) -> Response {
-    Json(&state.genesis).into_response()
+    let body = (state.genesis_json).get_or_init(|| encode_json_line(&state.genesis));
+    build_response(Format::Json.get_content_type(), body.clone())
 }
 
 /// Get Prometheus metrics

@@ -9,6 +9,7 @@ use super::extract::Context;
 use super::openapi::BinaryBody;
 use super::request_body::read_body;
 use super::response_body::build_response;
+use crate::attestations::gather_signatures;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::memory::Priority;
@@ -35,10 +36,11 @@ pub(super) async fn serve_sync_request(context: Context, body: Body) -> Result<R
         (context.caller.run_job(class, job).await?)
             .map_err(|cause| ApiError::invalid_field("body", cause))
     };
-    let reply = match read_reply(WorkClass::Archive, true).await? {
+    let mut reply = match read_reply(WorkClass::Archive, true).await? {
         Some(reply) => reply,
         None => (read_reply(WorkClass::ColdStore, false).await?).unwrap_or_default(),
     };
+    reply.shrink_to_fit();
     (context.caller.reservation).add_bytes(reply.len(), Priority::Admission)?;
     Ok(build_response(Format::Binary.get_content_type(), reply))
 }
@@ -62,9 +64,10 @@ pub(super) async fn gather_attestations(
     let assertion: Assertion =
         borsh::from_slice(&body).map_err(|cause| ApiError::invalid_field("body", cause))?;
     let Context { state, caller, .. } = context;
-    let (read_class, request_class) = match state.reader.needs_history(&assertion) {
-        true => (WorkClass::History, WorkClass::HistoryAttestation),
-        false => (WorkClass::Index, WorkClass::Attestation),
+    let needs_history = state.reader.needs_history(&assertion);
+    let read_class = match needs_history {
+        true => WorkClass::History,
+        false => WorkClass::Index,
     };
     // The peers do not answer a false assertion, which would hold its permit until the timeout.
     let (reader, checked) = (state.reader.clone(), assertion.clone());
@@ -74,9 +77,10 @@ pub(super) async fn gather_attestations(
         let detail = format!("the chain through slot {slot} does not confirm the assertion");
         return Err(ApiError::service_unavailable(detail));
     }
-    let _permit = caller.connection.jobs.acquire_permit(request_class).await?;
-    let signatures = (state.get_attester()?.request_attestations(assertion).await)
-        .map_err(|_| ApiError::service_unavailable("too few validators attested the assertion"))?;
+    let signatures = (gather_signatures(&state, &caller, assertion, needs_history).await?)
+        .ok_or_else(|| {
+            ApiError::service_unavailable("too few validators attested the assertion")
+        })?;
     let bytes = borsh::to_vec(&signatures).expect("sequence lengths fit their prefixes");
     Ok(build_response(Format::Binary.get_content_type(), bytes))
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use delmora_mempool::Run;
 use delmora_types::Transfer;
 use delmora_types::api::MalformedTransfer;
+use delmora_types::api::truncate_message;
 use http_body_util::BodyExt;
 use serde::de::{self, DeserializeOwned, SeqAccess, Unexpected};
 use serde::{Deserialize, Deserializer};
@@ -16,7 +17,7 @@ use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::extract::{Context, convert_decode_error};
-use crate::error::{ApiError, MAX_REASON_BYTES, truncate_message};
+use crate::error::{ApiError, MAX_REASON_BYTES};
 use crate::format::Format;
 use crate::isolation::memory::Priority;
 use crate::state::State;

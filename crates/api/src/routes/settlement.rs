@@ -1,13 +1,18 @@
 //! Caps, totals and cycles. The agent's records go to `POST /v1/configuration/records`.
 
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
-use delmora_types::api::{AccountProof, ProvedState, SettlementStatus};
-use delmora_types::settlement::SettlementState;
+use delmora_types::api::{AccountProof, SettlementStatus};
+use delmora_types::settlement::{Account, SettlementState};
 use delmora_types::{ChainState, MemberId, Slot};
+use futures_util::stream;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -15,17 +20,17 @@ use utoipa::IntoParams;
 use super::extract::{Context, Path, Query, parse_field};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
+use crate::ChainReader;
 use crate::block_stream::encode_json_line;
 use crate::error::ApiError;
 use crate::format::Format;
+use crate::isolation::charged::Charged;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
 use crate::slot_proofs::load_slot_proof;
 
 /// How long a request waits for `min_slot`.
 const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The memory of one member in a stored state while it is read, with a few cycles and currencies.
-const MEMBER_STATE_BYTES: usize = 1024;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,49 +41,95 @@ pub(super) struct StateParameters {
     min_slot: Option<u64>,
 }
 
+/// The snapshot of the state after `slot`.
+struct EncodedState {
+    slot: Slot,
+    bytes: Vec<u8>,
+}
+
+impl AsRef<[u8]> for EncodedState {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn count_account_bytes(account: &Account) -> usize {
+    let currencies = account.currencies.iter();
+    let totals_bytes: usize =
+        (currencies.map(|currency| size_of_val(&currency.cycle_totals[..]))).sum();
+    totals_bytes + size_of_val(&account.currencies[..]) + size_of_val(&account.cycles[..])
+}
+
 fn get_settlement(state: &ChainState) -> Result<&SettlementState, ApiError> {
     let detail = "this network has no settlement agent";
     (state.get_settlement()).ok_or_else(|| ApiError::not_found("settlement", detail.to_owned()))
 }
 
-/// Returns the state after a published slot that `parameters` select.
-async fn load_state(
+/// Returns the periods that can have `cycle`, or `None` if the answer is `tip`.
+fn list_candidate_periods(tip: &ChainState, cycle: u64, period: u64) -> Option<Range<u64>> {
+    let (oldest, slot) = (tip.get_settlement()?.get_cycles()[0], tip.get_link().slot);
+    // N4: the state at the end of the period of a cycle's last slot still has that cycle.
+    let periods = 1..oldest.first_slot.0.div_ceil(period).min(slot.0 / period) + 1;
+    (1..oldest.number).contains(&cycle).then_some(periods)
+}
+
+/// Returns what `extract` takes from the state after a published slot that `parameters` select.
+/// No state outlives that call, so no waiting request holds one. `tip_class` runs it for the latest state.
+async fn read_state<T: Send + 'static>(
     Context { state, caller, .. }: &Context,
     parameters: StateParameters,
-) -> Result<Arc<ChainState>, ApiError> {
+    tip_class: Option<WorkClass>,
+    extract: impl Fn(&ChainState) -> Result<Charged<T>, ApiError> + Clone + Send + Sync + 'static,
+) -> Result<Charged<T>, ApiError> {
     let min_slot = Slot(parameters.min_slot.unwrap_or(0).max(1));
     _ = timeout(SLOT_TIMEOUT, state.chain.wait_for_slot(min_slot)).await;
-    let slot = state.chain.get_finalized_slot();
-    let tip = (state.reader.get_recent_state(slot)).filter(|_| slot >= min_slot);
-    let tip = tip.ok_or_else(|| {
-        ApiError::service_unavailable(format!("no state of slot {min_slot} or later is in memory"))
-    })?;
-    let (Some(cycle), Some(settlement)) = (parameters.cycle, tip.get_settlement()) else {
-        return Ok(tip);
+    let (cycle, period) = (
+        parameters.cycle.unwrap_or(0),
+        state.reader.get_statement_period(),
+    );
+    let (tip_state, extract_tip) = (state.clone(), extract.clone());
+    let read_tip = move || {
+        let slot = tip_state.chain.get_finalized_slot();
+        let tip = (tip_state.get_recent_state(slot)).filter(|_| slot >= min_slot);
+        let tip = tip.ok_or_else(|| {
+            ApiError::service_unavailable(format!(
+                "no state of slot {min_slot} or later is in memory"
+            ))
+        })?;
+        match list_candidate_periods(&tip, cycle, period) {
+            Some(periods) => Ok(Continue(periods)),
+            None => extract_tip(&tip).map(Break),
+        }
     };
-    let oldest = settlement.get_cycles()[0];
-    if !(1..oldest.number).contains(&cycle) {
-        return Ok(tip);
-    }
-    let reservation = caller.connection.memory.start_reservation();
-    let member_count = tip.get_statements().get_heads().len();
-    reservation.add_bytes(member_count * MEMBER_STATE_BYTES, Priority::Admission)?;
-    // N4: the state at the end of the period of a cycle's last slot still has that cycle.
-    let period = state.reader.get_statement_period();
-    let mut periods = 1..oldest.first_slot.0.div_ceil(period).min(slot.0 / period) + 1;
+    let selection = match tip_class {
+        Some(class) => caller.run_job(class, read_tip).await??,
+        None => read_tip()?,
+    };
+    let mut periods = match selection {
+        Break(output) => return Ok(output),
+        Continue(periods) => periods,
+    };
     // Old history may be unavailable, so the search goes back from the newest period in growing steps.
     let mut step = 1;
     while !periods.is_empty() {
         let number = (periods.end.saturating_sub(step)).max(periods.start.midpoint(periods.end));
-        let last_slot = Slot(number * period);
-        let reading = (state.chain).read_slot(caller, last_slot, |reader, slot| {
-            reader.read_period_state(slot)
-        });
-        let stored = reading.await?;
-        match stored.get_settlement().map(SettlementState::get_cycles) {
-            Some([first, ..]) if cycle < first.number => periods.end = number,
-            Some([.., last]) if cycle < last.number => return Ok(stored),
-            _ => periods.start = number + 1,
+        let (extract, remaining) = (extract.clone(), periods.clone());
+        let read_period = move |reader: &dyn ChainReader, slot| {
+            let stored = reader.read_period_state(slot)?;
+            Ok(
+                match stored.get_settlement().map(SettlementState::get_cycles) {
+                    Some([first, ..]) if cycle < first.number => Continue(remaining.start..number),
+                    Some([.., last]) if cycle < last.number => Break(extract(&stored)),
+                    _ => Continue(number + 1..remaining.end),
+                },
+            )
+        };
+        let classes = [WorkClass::LocalState, WorkClass::ColdState];
+        let reading =
+            (state.chain).read_slot_as(caller, Slot(number * period), classes, read_period);
+        match reading.await? {
+            Break(result) => return result,
+            Continue(remaining) => periods = remaining,
         }
         step *= 2;
     }
@@ -95,7 +146,7 @@ async fn load_state(
     responses((status = OK, description = "The unproved status", content((SettlementStatus = "application/json")))),
 )]
 pub(super) async fn get_status(context: Context) -> Result<Json<SettlementStatus>, ApiError> {
-    let tip = context.state.reader.get_chain_state();
+    let tip = context.state.get_tip();
     let status = SettlementStatus::new(tip.get_link().slot, get_settlement(&tip)?);
     Ok(Json(status))
 }
@@ -113,13 +164,33 @@ pub(super) async fn get_state(
     context: Context,
     Query(parameters): Query<StateParameters>,
 ) -> Result<Response, ApiError> {
-    let chain_state = load_state(&context, parameters).await?;
-    let (caller, slot) = (&context.caller, chain_state.get_link().slot);
-    let proof = load_slot_proof(&context.state, caller, slot).await?.value;
-    let job = move || ProvedState::encode_body(&chain_state, &proof);
-    let body = caller.run_job(WorkClass::Query, job).await?;
-    (caller.reservation).add_bytes(body.len(), Priority::Completion)?;
-    Ok(build_response(Format::Binary.get_content_type(), body))
+    const REASON: &str = "sequence lengths fit their prefixes";
+    let memory = context.caller.connection.memory.clone();
+    let encode_snapshot = move |state: &ChainState| {
+        let snapshot = state.to_snapshot();
+        let byte_count = borsh::object_length(&snapshot).expect(REASON);
+        Charged::build(&memory, byte_count, Priority::Completion, || {
+            let mut bytes = Vec::with_capacity(byte_count);
+            borsh::to_writer(&mut bytes, &snapshot).expect(REASON);
+            EncodedState {
+                slot: state.get_link().slot,
+                bytes,
+            }
+        })
+    };
+    let tip_class = Some(WorkClass::LocalState);
+    let encoded = read_state(&context, parameters, tip_class, encode_snapshot).await?;
+    let proof = load_slot_proof(&context.state, &context.caller, encoded.slot).await?;
+    (context.caller.reservation).add_bytes(proof.byte_size, Priority::Completion)?;
+    let chunks = [
+        borsh::to_vec(&proof.value).expect(REASON).into(),
+        Bytes::from(encoded),
+    ];
+    let byte_count: usize = chunks.iter().map(Bytes::len).sum();
+    let body = Body::from_stream(stream::iter(chunks.map(Ok::<_, Infallible>)));
+    let mut response = build_response(Format::Binary.get_content_type(), body);
+    (response.headers_mut()).insert(CONTENT_LENGTH, byte_count.into());
+    Ok(response)
 }
 
 /// Get a member's caps and totals with their proof
@@ -138,13 +209,33 @@ pub(super) async fn get_account(
 ) -> Result<Response, ApiError> {
     let (caller, member) = (&context.caller, MemberId(parse_field("member", &member)?));
     caller.connection.roles.check_read_access(member)?;
-    let chain_state = load_state(&context, parameters).await?;
-    get_settlement(&chain_state)?;
-    let slot = chain_state.get_link().slot;
-    let slot_proof = load_slot_proof(&context.state, caller, slot).await?.value;
-    let proof = AccountProof::new(&chain_state, member, slot_proof).ok_or_else(|| {
-        ApiError::not_found("member", format!("{member} is not a member in slot {slot}"))
-    })?;
+    let memory = caller.connection.memory.clone();
+    let extract_account = move |state: &ChainState| {
+        let (account, slot) = (
+            get_settlement(state)?.build_account(member),
+            state.get_link().slot,
+        );
+        let (account, (head, path)) = account
+            .zip(state.get_statements().build_proof(member))
+            .ok_or_else(|| {
+                ApiError::not_found("member", format!("{member} is not a member in slot {slot}"))
+            })?;
+        let byte_count = count_account_bytes(&account) + size_of_val(&path[..]);
+        Charged::build(&memory, byte_count, Priority::Admission, || {
+            (slot, account, head, path)
+        })
+    };
+    let extracted = read_state(&context, parameters, None, extract_account).await?;
+    let slot_proof = load_slot_proof(&context.state, caller, extracted.0)
+        .await?
+        .value;
+    let (_, account, head, path) = (*extracted).clone();
+    let proof = AccountProof {
+        account,
+        head,
+        path,
+        slot_proof,
+    };
     let body = encode_json_line(&proof);
     (caller.reservation).add_bytes(body.len(), Priority::Completion)?;
     Ok(build_response(Format::Json.get_content_type(), body))

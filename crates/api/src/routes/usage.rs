@@ -1,14 +1,17 @@
 //! `GET /v1/identity-usage`.
 
-use axum::Json;
+use axum::response::Response;
 use delmora_types::MemberId;
 use delmora_types::api::IdentityUsage;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::{Context, Query};
+use super::response_body::build_response;
 use crate::access::Audience;
+use crate::block_stream::encode_json_line;
 use crate::error::ApiError;
+use crate::format::Format;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
 
@@ -34,7 +37,7 @@ pub(super) struct UsageParameters {
 pub(super) async fn get_identity_usage(
     context: Context,
     Query(parameters): Query<UsageParameters>,
-) -> Result<Json<IdentityUsage>, ApiError> {
+) -> Result<Response, ApiError> {
     let (roles, tracker) = (context.caller.connection.roles, context.state.usage.clone());
     let reads_all = roles.check_audience(Audience::AuditorOrOperator).is_ok();
     let selected = parameters.member.map(MemberId);
@@ -53,5 +56,6 @@ pub(super) async fn get_identity_usage(
     }
     (context.caller.reservation)
         .add_bytes(usage.members.len() * ROW_BYTES, Priority::Completion)?;
-    Ok(Json(usage))
+    let body = encode_json_line(&usage);
+    Ok(build_response(Format::Json.get_content_type(), body))
 }

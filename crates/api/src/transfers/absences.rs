@@ -103,27 +103,25 @@ async fn certify_absences(
     caller: &Caller,
     claims: Vec<AbsenceClaim>,
 ) -> Result<Vec<AbsenceCertificate>, ApiError> {
-    let tip = state.reader.get_chain_state();
-    let configuration = tip.get_configuration();
-    let byte_count = claims.len() * configuration.get_quorum() * SIGNATURE_BYTES;
-    caller
-        .reservation
-        .add_bytes(byte_count, Priority::Completion)?;
+    let (queries, awaited_slot) = {
+        let tip = state.get_tip();
+        let configuration = tip.get_configuration();
+        let byte_count = claims.len() * configuration.get_quorum() * SIGNATURE_BYTES;
+        (caller.reservation).add_bytes(byte_count, Priority::Completion)?;
 
-    // A peer signs only after it has finalized the slot that passed the deadline.
-    let parameters = configuration.get_parameters();
-    let margin_ms = 2 * parameters.slot_interval_ms;
-    let deadlines_ms = claims.iter().filter_map(|claim| tip.find_end_ms(claim));
-    if deadlines_ms.max() >= tip.get_next_start_ms().checked_sub(margin_ms) {
-        let next_slot = state.chain.wait_for_slot(tip.get_link().slot.next());
-        let _ = tokio::time::timeout(Duration::from_millis(margin_ms), next_slot).await;
+        // A peer signs only after it has finalized the slot that passed the deadline.
+        let margin_ms = 2 * configuration.get_parameters().slot_interval_ms;
+        let deadlines_ms = claims.iter().filter_map(|claim| tip.find_end_ms(claim));
+        let is_recent = deadlines_ms.max() >= tip.get_next_start_ms().checked_sub(margin_ms);
+        let queries = (claims.iter()).filter_map(|claim| tip.find_required_query(claim));
+        let awaited_slot = is_recent.then(|| (tip.get_link().slot.next(), margin_ms));
+        (Vec::from_iter(queries), awaited_slot)
+    };
+    if let Some((slot, margin_ms)) = awaited_slot {
+        let waiting = state.chain.wait_for_slot(slot);
+        let _ = tokio::time::timeout(Duration::from_millis(margin_ms), waiting).await;
     }
 
-    let queries = Vec::from_iter(
-        claims
-            .iter()
-            .filter_map(|claim| tip.find_required_query(claim)),
-    );
     let client = &caller.connection.client;
     let (class, batcher) = match state.reader.can_answer_from_live_tables(&queries) {
         true => (WorkClass::Attestation, &client.absence_requests),

@@ -1,11 +1,9 @@
 //! What the chain says about an id in protocol version 4, where its first use decides every attempt.
 
-use std::sync::Arc;
-
 use delmora_types::{AbsenceClaim, AbsenceRules, ChainState, HistoryQuery, IndexEntry, PostDating};
 use tokio::time::Instant;
 
-use super::search::{Finding, read_history, search_index};
+use super::search::{Finding, read_history, search_index_at_tip};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::state::State;
@@ -91,25 +89,41 @@ impl Plan {
     }
 }
 
-/// Returns the entries of `claims`, with a state whose blocks they reflect and under which no dated id
+fn build_plans(
+    state: &State,
+    tip: &ChainState,
+    claims: &[AbsenceClaim],
+    entries: Vec<Option<IndexEntry>>,
+) -> Vec<Plan> {
+    let rules = tip
+        .get_absence_rules()
+        .expect("the protocol version never decreases");
+    let post_dated_times = state.reader.get_post_dated_times();
+    let plan_claim = |(claim, entry): (&AbsenceClaim, _)| {
+        let is_post_dated =
+            rules.classify_post_dating(&claim.key, &post_dated_times) != PostDating::Excluded;
+        Plan::new(rules, claim, entry, is_post_dated)
+    };
+    Vec::from_iter(claims.iter().zip(entries).map(plan_claim))
+}
+
+/// Plans `claims` under a state whose blocks their entries reflect, and under which no dated id
 /// whose range is open can have left the index: an entry outlasts its range by an eighth of a window.
-async fn read_entries(
+async fn plan_claims(
     state: &State,
     caller: &Caller,
     claims: &[AbsenceClaim],
-) -> Result<(Arc<ChainState>, Vec<Option<IndexEntry>>), ApiError> {
+) -> Result<Vec<Plan>, ApiError> {
     loop {
-        let tip = state.reader.get_chain_state();
         let keys = claims.iter().map(|claim| claim.key).collect();
-        let entries = search_index(state, caller, keys).await?;
+        let (tip, entries) = search_index_at_tip(state, caller, keys).await?;
         let margin_ms = tip
             .get_configuration()
             .get_parameters()
             .get_deduplication_window_ms()
             / 8;
-        if state.reader.get_chain_state().get_next_start_ms() <= tip.get_next_start_ms() + margin_ms
-        {
-            return Ok((tip, entries));
+        if state.get_tip().get_next_start_ms() <= tip.get_next_start_ms() + margin_ms {
+            return Ok(build_plans(state, &tip, claims, entries));
         }
     }
 }
@@ -122,17 +136,7 @@ pub(super) async fn find_id_states(
     claims: &[AbsenceClaim],
     wait_until: Instant,
 ) -> Result<Vec<IdState>, ApiError> {
-    let (tip, entries) = read_entries(state, caller, claims).await?;
-    let rules = tip
-        .get_absence_rules()
-        .expect("the protocol version never decreases");
-    let post_dated_times = state.reader.get_post_dated_times();
-    let plan_claim = |(claim, entry): (&AbsenceClaim, _)| {
-        let is_post_dated =
-            rules.classify_post_dating(&claim.key, &post_dated_times) != PostDating::Excluded;
-        Plan::new(rules, claim, entry, is_post_dated)
-    };
-    let plans = Vec::from_iter(claims.iter().zip(entries).map(plan_claim));
+    let plans = plan_claims(state, caller, claims).await?;
     let queries = Vec::from_iter(plans.iter().flat_map(|plan| plan.queries).flatten());
     let mut findings = read_history(state, caller, &queries, wait_until)
         .await?

@@ -28,7 +28,7 @@ pub(crate) async fn look_up_claims(
         (caller.connection.roles).check_read_access(claim.key.debtor_member)?;
     }
     (caller.reservation).add_bytes(claims.len() * ANSWER_BYTES, Priority::Admission)?;
-    if state.reader.get_chain_state().get_absence_rules().is_none() {
+    if state.get_tip().get_absence_rules().is_none() {
         return version_3::lookup::look_up_claims(state, caller, claims, has_receipts).await;
     }
     // A transfer moves from the table to the index to the history, which are read in that order.

@@ -115,7 +115,7 @@ pub(super) async fn attach_repeat_receipts(
             };
             state.chain.wait_for_slot(slot).await;
             let building = (state.chain).process_block(caller, slot, WorkClass::Completion, job);
-            let (all_paths, _) = building.await?;
+            let all_paths = building.await?;
             let proof = load_slot_proof(state, caller, slot).await?;
             (caller.reservation).add_bytes(proof.byte_size, Priority::Completion)?;
             for (copies, paths) in group.chunk_by(|a, b| a.0 == b.0).zip(all_paths) {
@@ -219,7 +219,7 @@ async fn attach_slot_receipts(
 fn answer_missing_body(state: &State, key: TransferKey, slot: Slot) -> Answer {
     let cause = format!("the index names slot {slot}, which has no transfer with this id");
     // Before version 4 has imports, only damage explains it.
-    let reason = match state.reader.get_chain_state().get_absence_rules() {
+    let reason = match state.get_tip().get_absence_rules() {
         Some(_) => format!("{cause}; its member has imported it with a wrong slot"),
         None => {
             log_storage_failure("build a receipt", &cause);

@@ -7,6 +7,7 @@ use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, TransferKey};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::{ApiError, log_storage_failure};
+use crate::isolation::charged::StateGuard;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::state::State;
@@ -27,17 +28,29 @@ pub(super) async fn search_index(
     caller: &Caller,
     keys: Vec<TransferKey>,
 ) -> Result<Vec<Option<IndexEntry>>, ApiError> {
-    if keys.is_empty() {
-        return Ok(Vec::new());
+    match keys.is_empty() {
+        true => Ok(Vec::new()),
+        false => Ok(search_index_at_tip(state, caller, keys).await?.1),
     }
+}
+
+/// Returns the entries of `keys`, with the state just before the search, whose blocks they reflect.
+pub(super) async fn search_index_at_tip(
+    state: &State,
+    caller: &Caller,
+    keys: Vec<TransferKey>,
+) -> Result<(StateGuard, Vec<Option<IndexEntry>>), ApiError> {
     if keys.len() <= MAX_INLINE_KEYS
-        && let Some(entries) = state.reader.find_cached_entries(&keys)
+        && let (tip, Some(entries)) = (state.get_tip(), state.reader.find_cached_entries(&keys))
     {
-        return Ok(entries);
+        return Ok((tip, entries));
     }
     let reader = state.reader.clone();
-    let result = caller.run_job(WorkClass::Index, move || reader.look_up_transfers(&keys));
-    (result.await?).map_err(|cause| ApiError::storage_failure("read the transfer index", cause))
+    let job = move || (reader.get_chain_state(), reader.look_up_transfers(&keys));
+    let (tip, result) = caller.run_job(WorkClass::Index, job).await?;
+    let entries =
+        result.map_err(|cause| ApiError::storage_failure("read the transfer index", cause))?;
+    Ok((tip.into(), entries))
 }
 
 /// Answers `queries`, whose deadlines the caller has seen to be past. `live_entries` has the index

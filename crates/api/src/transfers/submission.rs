@@ -186,7 +186,7 @@ impl Submission<'_> {
     async fn confirm_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) {
         let (state, caller) = (self.state, self.caller);
         let wait_until = self.arrival + self.wait_timeout;
-        if state.reader.get_chain_state().get_absence_rules().is_none() {
+        if state.get_tip().get_absence_rules().is_none() {
             return version_3::submission::confirm_answers(
                 state, caller, wait_until, candidates, answers,
             )
@@ -237,7 +237,7 @@ impl Submission<'_> {
         for (index, transfer) in iter_transfers(candidates) {
             answers[index].compare_bodies(Some(transfer));
         }
-        if state.reader.get_chain_state().get_absence_rules().is_none() {
+        if state.get_tip().get_absence_rules().is_none() {
             return version_3::submission::prove_repeats(state, caller, candidates, answers).await;
         }
         let expired = iter_transfers(candidates)

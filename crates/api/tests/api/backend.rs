@@ -36,6 +36,8 @@ pub struct Ledger {
     pub blocks: Vec<Arc<FinalizedBlock>>,
     /// The state after each of `blocks`.
     pub states: Vec<Arc<ChainState>>,
+    /// Whether each read of a block or state allocates its own, as for distinct ones on a disk.
+    pub are_reads_copied: bool,
     pub is_history_missing: bool,
     pub index_query_count: usize,
     pub history_query_count: usize,
@@ -257,7 +259,11 @@ impl ChainReader for MemoryBackend {
         if ledger.corrupt_slots.contains(&slot) {
             return Err("injected checksum mismatch".into());
         }
-        Ok(ledger.blocks[slot.0 as usize - 1].clone())
+        let block = ledger.blocks[slot.0 as usize - 1].clone();
+        Ok(match ledger.are_reads_copied {
+            true => FinalizedBlock::decode(&block.encode())?.into(),
+            false => block,
+        })
     }
 
     fn read_receipt_source(
@@ -274,13 +280,20 @@ impl ChainReader for MemoryBackend {
     }
 
     fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>> {
-        let states = &self.ledger.lock().states;
-        states
-            .iter()
-            .rev()
-            .take(2)
-            .find(|state| state.get_link().slot == slot)
-            .cloned()
+        let ledger = self.ledger.lock();
+        let mut states = ledger.states.iter().rev().take(2);
+        let state = states.find(|state| state.get_link().slot == slot)?;
+        Some(match ledger.are_reads_copied {
+            true => ChainState::clone(state).into(),
+            false => state.clone(),
+        })
+    }
+
+    fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>, BackendError> {
+        assert!(slot.0.is_multiple_of(STATEMENT_PERIOD));
+        let snapshot = self.ledger.lock().states[slot.0 as usize - 1].to_snapshot();
+        let snapshot = borsh::from_slice(&borsh::to_vec(&snapshot)?)?;
+        Ok(ChainState::from_snapshot(&self.network.genesis, snapshot)?.into())
     }
 
     fn get_statement_period(&self) -> u64 {

@@ -265,3 +265,56 @@ async fn cached_json_encodings_are_charged_up_to_a_quarter_of_the_memory() {
     let expected_bytes = 1_600_000..max_memory_bytes as u64 / 4 + 300_000;
     wait_until(|| expected_bytes.contains(&fixture.get_metric("memory_bytes").unwrap())).await;
 }
+
+#[tokio::test]
+async fn the_json_of_a_block_in_parts_equals_the_whole() {
+    let fixture = Fixture::start().await;
+    crate::settlement::set_agent(&fixture);
+    for ids in [0..0, 0..70, 0..70, 40..160] {
+        fixture.finalize_block(&fixture.sign_transfers(0, ids));
+    }
+    for block in &fixture.backend.ledger.lock().blocks {
+        for min_bytes in [1, 1000, usize::MAX] {
+            let (mut cursor, mut line) = (delmora_types::BlockJsonCursor::default(), Vec::new());
+            while !cursor.is_at_end() {
+                let mut part = Vec::new();
+                cursor.append_part(block, min_bytes, &mut part);
+                assert!(part.len() < min_bytes.saturating_add(2000));
+                line.extend(part);
+            }
+            let expected = serde_json::to_string(&**block).unwrap() + "\n";
+            assert_eq!(String::from_utf8(line).unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_response_continues_from_the_archive_when_its_block_leaves_the_cache() {
+    let fixture = Fixture::start_with_limits(delmora_api::Limits {
+        max_recent_block_bytes: 0,
+        max_memory_bytes: 8 << 20,
+        ..Default::default()
+    })
+    .await;
+    // The shared encodings have the capacity for only a part of its JSON.
+    let block = fixture.finalize_block(&fixture.sign_large_transfers(0..600));
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .http2_prior_knowledge();
+    let client = builder
+        .http2_initial_stream_window_size(1 << 16)
+        .build()
+        .unwrap();
+    let expected_json = serde_json::to_string(&*block).unwrap() + "\n";
+    let whole = fixture.get_path("/v1/blocks/1").await.text().await;
+    assert!(whole.unwrap() == expected_json);
+    let request = || client.get(format!("{}/v1/blocks/1", fixture.url));
+    let json = request().send().await.unwrap();
+    let binary = request().header("accept", delmora_types::api::BINARY_CONTENT_TYPE);
+    let binary = binary.send().await.unwrap();
+    fixture.finalize_block(&[]);
+    assert!(json.text().await.unwrap() == expected_json);
+    assert!(binary.bytes().await.unwrap() == block.encode());
+    let read_count = &fixture.backend.block_read_count;
+    assert!(read_count.load(std::sync::atomic::Ordering::Relaxed) > 0);
+}

@@ -193,6 +193,26 @@ async fn idle_connections_displace_only_the_idle_ones_of_the_largest_client() {
     assert!(stream.body_mut().data().await.unwrap().is_ok());
 }
 
+/// KB694.
+#[tokio::test]
+async fn among_clients_with_one_connection_each_the_longest_idle_is_replaced() {
+    let fixture = Fixture::start_with_limits(build_limits()).await;
+    let mut sockets = Vec::new();
+    for address in 10..106 {
+        let mut socket = open_socket(&fixture, [127, 0, 0, address]).await;
+        let request = b"HEAD /livez HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        socket.write_all(request).await.unwrap();
+        socket.peek(&mut [0]).await.unwrap();
+        sockets.push(socket.into_std().unwrap());
+    }
+    let list_closed = || {
+        let is_closed = |index: &usize| (&sockets[*index]).read_to_end(&mut Vec::new()).is_ok();
+        Vec::from_iter((0..sockets.len()).filter(is_closed))
+    };
+    wait_until(|| list_closed().len() == 32).await;
+    assert_eq!(list_closed(), Vec::from_iter(0..32));
+}
+
 #[tokio::test]
 async fn incomplete_handshakes_displace_no_authenticated_connection() {
     let authority = Authority::new();

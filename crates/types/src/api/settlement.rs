@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::ensure;
 use crate::settlement::{Account, Cycle, SettlementState, SettlementTerms};
 use crate::{
-    ChainSnapshot, ChainState, Genesis, Hash, MemberId, Result, Sibling, Slot, SlotProof,
-    StatementHead, StatementTree,
+    ChainSnapshot, ChainState, Genesis, Hash, Result, Sibling, Slot, SlotProof, StatementHead,
+    StatementTree,
 };
 
 /// What one validator states about settlement. Nothing in it is proved.
@@ -61,17 +61,6 @@ pub struct AccountProof {
 }
 
 impl AccountProof {
-    /// Returns `None` unless `member` has an account in `state`, whose slot has `slot_proof`.
-    pub fn new(state: &ChainState, member: MemberId, slot_proof: Arc<SlotProof>) -> Option<Self> {
-        let (head, path) = state.get_statements().build_proof(member)?;
-        Some(Self {
-            account: state.get_settlement()?.build_account(member)?,
-            head,
-            path,
-            slot_proof,
-        })
-    }
-
     /// Verifies everything but the signatures of `slot_proof`.
     pub fn verify_inclusion(&self) -> Result<()> {
         self.account.validate_shape()?;
@@ -129,13 +118,6 @@ pub struct ProvedState {
     pub slot_proof: Arc<SlotProof>,
 }
 
-impl ProvedState {
-    /// Returns the binary body of `GET /v1/settlement/state`.
-    pub fn encode_body(state: &ChainState, slot_proof: &SlotProof) -> Vec<u8> {
-        crate::codec::encode_value(&(slot_proof, state.to_snapshot()))
-    }
-}
-
 /// The decoded body of `GET /v1/settlement/state`, of which nothing is verified.
 pub struct ReceivedState {
     /// The proof of the state's slot.
@@ -144,7 +126,7 @@ pub struct ReceivedState {
 }
 
 impl ReceivedState {
-    /// Decodes a result of [`ProvedState::encode_body`].
+    /// Decodes a slot proof, then the snapshot of the state after that slot.
     pub fn decode_body(bytes: &[u8]) -> Result<Self> {
         let (slot_proof, snapshot) = crate::codec::decode_value("state", bytes)?;
         Ok(Self {

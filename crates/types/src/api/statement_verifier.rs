@@ -106,6 +106,11 @@ impl StatementVerifier {
         StatementRange { from, ..self.range }
     }
 
+    /// Returns the memory of the frames that no part has released.
+    pub fn get_unproved_bytes(&self) -> usize {
+        self.frame_bytes
+    }
+
     /// Discards the unreleased frames, and expects a start frame next.
     pub fn restart_stream(&mut self) {
         (self.received, self.frames, self.frame_bytes) = (None, Vec::new(), 0);

@@ -3,7 +3,7 @@
 use delmora_mempool::can_be_second_use;
 use delmora_types::api::TransferResult;
 use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Pending, Unknown};
-use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry};
+use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry, Parameters};
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::ApiError;
@@ -27,15 +27,24 @@ pub(in crate::transfers) async fn look_up_claims(
     let keys = Vec::from_iter(claims.iter().map(|claim| claim.key));
     let persistences = state.pending.find_keys(&keys);
     let entries = search_index(state, caller, keys).await?;
-    let (tip, finalized_slot) = (
-        state.reader.get_chain_state(),
+    let (configuration, plans) = {
+        let tip = state.get_tip();
+        let plan_claim = |(claim, entry): (&AbsenceClaim, &Option<IndexEntry>)| {
+            let is_past_deadline = tip.find_history_query(claim).is_some();
+            (is_past_deadline, plan_queries(&tip, claim, *entry))
+        };
+        let plans = Vec::from_iter(claims.iter().zip(&entries).map(plan_claim));
+        (tip.get_configuration().clone(), plans)
+    };
+    let (parameters, finalized_slot) = (
+        configuration.get_parameters(),
         state.chain.get_finalized_slot(),
     );
 
     let persistence_deadline = Instant::now() + PERSISTENCE_TIMEOUT;
     let (mut answers, mut query_indices, mut queries) = (Vec::new(), Vec::new(), Vec::new());
-    for ((claim, entry), persistence) in
-        claims.iter().zip(entries.iter().copied()).zip(persistences)
+    for (((claim, entry), persistence), (is_past_deadline, planned_queries)) in
+        (claims.iter().zip(entries.iter().copied()).zip(persistences)).zip(plans)
     {
         let published = entry.filter(|entry| entry.slot <= finalized_slot);
         let mut answer = match published {
@@ -43,15 +52,15 @@ pub(in crate::transfers) async fn look_up_claims(
             None => Answer::new(claim.key, Unknown),
         };
         // An entry that ends before the deadline is an earlier use, after which the claim can be pending.
-        if published.is_none_or(|entry| is_earlier_use(&entry, find_deadline_ms(&tip, claim)))
+        if published.is_none_or(|entry| is_earlier_use(&entry, find_deadline_ms(parameters, claim)))
             && let Some(persistence) = persistence
             && let Ok(Ok(())) = timeout_at(persistence_deadline, persistence).await
         {
             answer = Answer::new(claim.key, Pending);
         }
         // The pending body is another one if the claim is past its deadline.
-        if answer.result.status != Pending || tip.find_history_query(claim).is_some() {
-            queries.extend(plan_queries(&tip, claim, entry).into_iter().flatten());
+        if answer.result.status != Pending || is_past_deadline {
+            queries.extend(planned_queries.into_iter().flatten());
             query_indices.resize(queries.len(), answers.len());
         }
         answers.push(answer);
@@ -62,7 +71,7 @@ pub(in crate::transfers) async fn look_up_claims(
     let (mut absences, mut searched_uses) = (Vec::new(), Vec::new());
     for (index, finding) in query_indices.into_iter().zip(findings) {
         let (claim, answer) = (claims[index], &mut answers[index]);
-        let deadline_ms = find_deadline_ms(&tip, &claim);
+        let deadline_ms = find_deadline_ms(parameters, &claim);
         let has_later_use = answer.result.status == Finalized
             && entries[index].is_some_and(|entry| !is_earlier_use(&entry, deadline_ms));
         match finding {
@@ -88,7 +97,6 @@ pub(in crate::transfers) async fn look_up_claims(
     )
     .await?;
     attach_absences(state, caller, &mut answers, &absences).await?;
-    let parameters = tip.get_configuration().get_parameters();
     searched_uses.retain(|(index, claim)| {
         let receipt = answers[*index].result.receipt.as_ref();
         receipt.is_some_and(|receipt| !receipt.precedes_deadline(*claim, parameters))
@@ -98,8 +106,10 @@ pub(in crate::transfers) async fn look_up_claims(
 }
 
 /// Returns the deadline of `claim`, or `None` in a lookup without one.
-fn find_deadline_ms(tip: &ChainState, claim: &AbsenceClaim) -> Option<u64> {
-    (claim.get_deadline_ms(tip.get_configuration().get_parameters())).filter(|_| claim.has_expiry())
+fn find_deadline_ms(parameters: &Parameters, claim: &AbsenceClaim) -> Option<u64> {
+    claim
+        .get_deadline_ms(parameters)
+        .filter(|_| claim.has_expiry())
 }
 
 fn is_earlier_use(entry: &IndexEntry, deadline_ms: Option<u64>) -> bool {
@@ -113,7 +123,7 @@ fn plan_queries(
     entry: Option<IndexEntry>,
 ) -> [Option<HistoryQuery>; 2] {
     let (key, parameters) = (claim.key, tip.get_configuration().get_parameters());
-    if let Some(deadline_ms) = find_deadline_ms(tip, claim) {
+    if let Some(deadline_ms) = find_deadline_ms(parameters, claim) {
         let window_ms = parameters.get_deduplication_window_ms();
         let is_answered = entry.is_some_and(|entry| {
             !is_earlier_use(&entry, Some(deadline_ms))

@@ -29,24 +29,23 @@ pub(in crate::transfers) async fn confirm_answers(
     let search = async {
         let keys = transfers.iter().map(|(_, transfer)| transfer.get_key());
         let entries = search_index(state, caller, keys.collect()).await?;
-        let tip = state.reader.get_chain_state();
-        let build_query =
-            |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
-        let (queries, live_entries): (Vec<_>, Vec<_>) = (transfers.iter().zip(&entries))
-            .filter_map(|(item, entry)| Some((build_query(item)?, *entry)))
+        let (configuration, planned_queries) = {
+            let tip = state.get_tip();
+            let queries =
+                (transfers.iter()).map(|(_, transfer)| find_history_query(&tip, *transfer));
+            (tip.get_configuration().clone(), Vec::from_iter(queries))
+        };
+        let (queries, live_entries): (Vec<_>, Vec<_>) = (planned_queries.iter().zip(&entries))
+            .filter_map(|(query, entry)| Some(((*query)?, *entry)))
             .unzip();
         let mut history =
             (search_history(state, caller, &queries, &live_entries, wait_until).await?).into_iter();
-        let parameters = tip.get_configuration().get_parameters();
+        let parameters = configuration.get_parameters();
         let mut findings: Vec<Finding> = Vec::new();
-        for (item, entry) in transfers.iter().zip(entries) {
+        for ((item, entry), query) in transfers.iter().zip(entries).zip(planned_queries) {
             let deadline_ms = AbsenceClaim::from(item.1).get_deadline_ms(parameters);
             let entry = entry.filter(|entry| deadline_ms <= Some(entry.retain_until_ms));
-            findings.push(
-                build_query(item)
-                    .and_then(|_| history.next())
-                    .unwrap_or(Ok(entry)),
-            );
+            findings.push(query.and_then(|_| history.next()).unwrap_or(Ok(entry)));
         }
         Ok::<_, ApiError>(findings)
     };
@@ -76,32 +75,36 @@ pub(in crate::transfers) async fn prove_repeats(
     candidates: &[Candidate],
     answers: &mut [Answer],
 ) -> Vec<usize> {
-    let tip = state.reader.get_chain_state();
-    let parameters = tip.get_configuration().get_parameters();
     let (mut claims, mut repeats) = (Vec::new(), Vec::new());
-    for (index, transfer) in iter_transfers(candidates) {
-        let result = &answers[index].result;
-        if result.status != Expired && is_decided(result, transfer, parameters) {
-            continue;
+    let (configuration, tip_slot) = {
+        let tip = state.get_tip();
+        let parameters = tip.get_configuration().get_parameters();
+        for (index, transfer) in iter_transfers(candidates) {
+            let result = &answers[index].result;
+            if result.status != Expired && is_decided(result, transfer, parameters) {
+                continue;
+            }
+            if find_history_query(&tip, transfer).is_none() {
+                repeats.push((index, transfer));
+            } else if let Some(receipt) = &result.receipt
+                && receipt.precedes_deadline(transfer, parameters)
+            {
+                // Peers attest no absence here: alone, it would read as `expired` for a repeat
+                // that was reported `finalized`.
+                let reason = format!(
+                    "its id took effect in slot {}, over a window before its deadline; look the id up",
+                    receipt.header.slot
+                );
+                answers[index] = Answer::new(transfer.get_key(), Indeterminate).with_reason(reason);
+            } else {
+                claims.push((index, transfer.into()));
+            }
         }
-        if find_history_query(&tip, transfer).is_none() {
-            repeats.push((index, transfer));
-        } else if let Some(receipt) = &result.receipt
-            && receipt.precedes_deadline(transfer, parameters)
-        {
-            // Peers attest no absence here: alone, it would read as `expired` for a repeat
-            // that was reported `finalized`.
-            let reason = format!(
-                "its id took effect in slot {}, over a window before its deadline; look the id up",
-                receipt.header.slot
-            );
-            answers[index] = Answer::new(transfer.get_key(), Indeterminate).with_reason(reason);
-        } else {
-            claims.push((index, transfer.into()));
-        }
-    }
+        (tip.get_configuration().clone(), tip.get_link().slot)
+    };
+    let parameters = configuration.get_parameters();
     if !repeats.is_empty() {
-        attach_repeat_receipts(state, caller, answers, &repeats, tip.get_link().slot).await;
+        attach_repeat_receipts(state, caller, answers, &repeats, tip_slot).await;
     }
     let mut unproved = Vec::new();
     for (index, transfer) in repeats {

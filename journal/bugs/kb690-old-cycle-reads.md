@@ -1,0 +1,21 @@
+# KB690: one member's reads of an old cycle took gigabytes
+
+Found by a model tester. 640 open requests for `/v1/members/7/account?cycle=1` took a validator from 40 to 3,194 MiB, with 166 MiB charged.
+
+**Cause.** The charge guessed 1 kB for each member, where a state had up to 14 kB, and it ended when the state was read. Each request then kept its own decoded state while it waited for the slot's proof.
+
+**Fix.** A stored state exists only inside the job that reads it. The job takes the account, or encodes the snapshot, as a `Charged` value, which owns its reservation and cannot be moved out of it.
+One such job runs for the local disk and one for the cold store, outside the queue of block reads.
+
+The same mistake was in six other places, which kept the latest state while they waited: coverage, absences, the search for ids, and three steps of protocol version 3. Each slot has its own state, of 4 to 10 MB at 20,000 members.
+Handlers now get a `StateGuard`, which is not `Send`, so keeping one across an `await` does not compile. `/v1/genesis` is encoded once instead of for each request.
+
+Rejected: charging the decoded state to the client. Its size is unknown before the read, and a large one would exceed every client's share, so that nobody could read an old cycle.
+
+**Tests.** `crates/api/tests/memory` runs every route of a validator and of an observer under a counting allocator, with 96 readers that wait for the storage, cancel, stall or read slowly, and then all routes at once.
+The peak must stay within the limit, and what remains at rest within the charge, each with a fixed allowance for caches and running jobs. A route of the OpenAPI document without a probe fails it.
+
+**Cost.** Old cycles are read one at a time instead of two. `/v1/settlement/state` measures the snapshot before it encodes it.
+
+**Not covered.** A queued job for receipts or for a statement's page still keeps its recent block, or that block's batches, after the cache has dropped it. All requests share such a block.
+The test's backend is in memory, so it does not count what the storage allocates for a read.
