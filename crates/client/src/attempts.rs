@@ -31,6 +31,7 @@ pub(crate) struct Attempts {
     /// The timeouts since `doubling_count` last grew.
     timeout_count: u32,
     doubling_count: u32,
+    discount_count: usize,
     /// The endpoints that sent `Retry-After`, and the end of that delay.
     retry_times: Vec<(EndpointIndex, Instant)>,
 }
@@ -43,6 +44,7 @@ impl Attempts {
             failed_endpoints: Vec::new(),
             timeout_count: 0,
             doubling_count: 0,
+            discount_count: 0,
             retry_times: Vec::new(),
         }
     }
@@ -50,6 +52,15 @@ impl Attempts {
     /// Returns the time until `read_timeout` has passed.
     fn get_remaining_time(&self, pool: &Pool) -> Duration {
         pool.read_timeout.saturating_sub(self.started_at.elapsed())
+    }
+
+    /// Does not count `wait` against `read_timeout`, for up to `f` attempts. Unproved bytes extend an
+    /// attempt, so faulty validators could otherwise use up the time of the honest ones.
+    pub fn discount_wait(&mut self, pool: &Pool, wait: Duration) {
+        self.discount_count += 1;
+        if self.discount_count < pool.count_required_refusals() {
+            self.started_at = Instant::now().min(self.started_at + wait);
+        }
     }
 
     /// Returns the endpoint of the next attempt.

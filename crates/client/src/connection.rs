@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BINARY_CONTENT_TYPE, FlowState, MEMBER_HEADER, Problem, RESPOND_ON_IMPAIRMENT_HEADER,
-    RESULTS_CONTENT_TYPE, SHORT_ACK_DELAY_HEADER, SLOT_PROOFS_ONCE_HEADER, Status, ValidatorState,
+    BINARY_CONTENT_TYPE, FlowState, MAX_DETAIL_BYTES, MEMBER_HEADER, Problem,
+    RESPOND_ON_IMPAIRMENT_HEADER, RESULTS_CONTENT_TYPE, SHORT_ACK_DELAY_HEADER,
+    SLOT_PROOFS_ONCE_HEADER, Status, ValidatorState, truncate_message,
 };
 use delmora_types::{MemberId, Slot, ValidatorIndex};
 use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
@@ -359,9 +360,10 @@ async fn check_status(response: Response<Incoming>) -> Result<Incoming, RequestE
         return Err(RequestError::Overloaded(delay));
     }
     let problem = serde_json::from_slice::<Problem>(&read_body(response.into_body()).await?);
+    let detail = problem.map(|problem| problem.detail).unwrap_or_default();
     Err(RequestError::Http {
         status,
-        detail: problem.map(|problem| problem.detail).unwrap_or_default(),
+        detail: truncate_message(detail, MAX_DETAIL_BYTES),
     })
 }
 

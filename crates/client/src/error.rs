@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use delmora_types::MemberId;
+use delmora_types::api::{MAX_DETAIL_BYTES, truncate_message};
 use http::StatusCode;
 
 use crate::failover::Failure;
@@ -140,7 +141,8 @@ impl RequestError {
         Self::Transport(error.to_string())
     }
 
+    /// `error` can quote the response, and each transfer of a failed submission gets a copy.
     pub fn from_invalid(error: impl std::fmt::Display) -> Self {
-        Self::Invalid(error.to_string())
+        Self::Invalid(truncate_message(error.to_string(), MAX_DETAIL_BYTES))
     }
 }

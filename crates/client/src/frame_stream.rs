@@ -2,6 +2,7 @@
 
 mod lag;
 mod resumable;
+mod unproved_limit;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use self::lag::LagMonitor;
 pub(crate) use self::resumable::Resumable;
+pub(crate) use self::unproved_limit::UnprovedLimit;
 use crate::Error;
 use crate::attempts::Attempts;
 use crate::connection::apply_timeout;
@@ -138,7 +140,11 @@ impl StreamSource {
         (endpoint, error): (EndpointIndex, RequestError),
         has_unproved_items: bool,
     ) -> Result<(), Error> {
-        let was_open = self.stream.take().is_some();
+        let wait = self.stream.take().map(|(_, stream)| stream.wait);
+        let was_open = wait.is_some();
+        if let Some(wait) = wait.filter(|_| has_unproved_items) {
+            attempts.discount_wait(pool, wait);
+        }
         let error = match error {
             // As in a halt, which must not lengthen the timeouts.
             RequestError::Timeout(timeout)

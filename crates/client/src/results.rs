@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use delmora_types::api::{MAX_OMITTED_SLOT_PROOFS, PartialResponse, TransferResult};
+use delmora_types::api::{
+    MAX_DETAIL_BYTES, MAX_OMITTED_SLOT_PROOFS, PartialResponse, TransferResult, truncate_message,
+};
 use delmora_types::{Slot, SlotProof};
 use futures_util::future::try_join_all;
 
@@ -43,7 +45,14 @@ pub(crate) async fn decode_results(
         (proofs.iter_mut()).for_each(|proof| *proof = Arc::new((**proof).clone()));
     }
     let response = response.into_response(proofs);
-    Ok(response.map_err(RequestError::from_invalid)?.results)
+    let mut results = response.map_err(RequestError::from_invalid)?.results;
+    for reason in results
+        .iter_mut()
+        .filter_map(|result| result.reason.as_mut())
+    {
+        *reason = truncate_message(std::mem::take(reason), MAX_DETAIL_BYTES);
+    }
+    Ok(results)
 }
 
 /// Call it before decoding, since a result of 12 bytes takes hundreds in memory.

@@ -16,7 +16,7 @@ use crate::attempts::Attempts;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::STATEMENT_TIMEOUT;
-use crate::frame_stream::{Resumable, StreamSource};
+use crate::frame_stream::{Resumable, StreamSource, UnprovedLimit};
 use crate::pool::Pool;
 
 /// Yields the verified parts of a statement in order, with no gap or repeat.
@@ -30,6 +30,7 @@ struct StatementReader {
     source: StreamSource,
     /// Whether the stream has delivered transfers or steps since the last part.
     has_unproved_frames: bool,
+    unproved_limit: UnprovedLimit,
 }
 
 impl StatementFollower {
@@ -40,6 +41,7 @@ impl StatementFollower {
                 verifier: StatementVerifier::new(range),
                 source: StreamSource::default(),
                 has_unproved_frames: false,
+                unproved_limit: UnprovedLimit::default(),
             }),
         }
     }
@@ -125,9 +127,21 @@ impl StatementReader {
             .open_stream(&self.pool, endpoint, &path, timeout))
         .await?;
         let proof_verifier = &*self.pool.verifier;
+        let max_block_bytes = proof_verifier.get_highest_max_block_bytes();
+        let max_bytes = self.unproved_limit.get_max_bytes(max_block_bytes);
         loop {
-            let parameters = proof_verifier.get_parameters();
-            let mut frame: StatementFrame = stream.read_item(MAX_FRAME_BYTES).await?;
+            let (parameters, unproved_bytes) = (
+                proof_verifier.get_parameters(),
+                self.verifier.get_unproved_bytes(),
+            );
+            if unproved_bytes > max_bytes {
+                self.unproved_limit.record_excess();
+                let cause =
+                    format!("more than {max_bytes} bytes of its statement have no proof yet");
+                return Err(RequestError::Transport(cause));
+            }
+            let mut frame: StatementFrame =
+                stream.read_item(MAX_FRAME_BYTES.min(max_bytes)).await?;
             if let StatementFrame::Start(StatementStart { slot_proof, .. })
             | StatementFrame::Proof(HeadProof { slot_proof, .. })
             | StatementFrame::End(slot_proof) = &mut frame
@@ -148,6 +162,7 @@ impl StatementReader {
                 stream.credit + Duration::from_millis(slot_count * parameters.slot_interval_ms),
             );
             if let Some(part) = part {
+                self.unproved_limit.record_proof(unproved_bytes);
                 return Ok(part);
             }
         }

@@ -1,7 +1,9 @@
 //! One submit request and the verification of its results.
 
 use delmora_types::Transfer;
-use delmora_types::api::{FlowState, SealSchedule, TransferResult, TransferStatus, Verdict};
+use delmora_types::api::{
+    FlowState, SealSchedule, TransferResult, TransferStatus, Verdict, truncate_message,
+};
 use http::StatusCode;
 
 use crate::configuration::may_be_from_ended_set;
@@ -14,6 +16,9 @@ use crate::pool::Pool;
 use crate::request_body::{RequestItem, encode_request};
 use crate::result_verifier::ResultVerifier;
 use crate::results::{MIN_RESULTS_PER_PROOF_COPY, decode_results};
+
+/// Bounds a refusal with its escapes, of which each transfer keeps up to three copies.
+const MAX_REASON_BYTES: usize = 400;
 
 /// What one validator's result shows about one transfer.
 #[derive(Clone)]
@@ -92,7 +97,7 @@ pub(crate) async fn send_transfers(
         ) => {
             vec![
                 VerifiedResult::Forbidden {
-                    reason: error.to_string()
+                    reason: truncate_message(error.to_string(), MAX_REASON_BYTES)
                 };
                 transfer_count
             ]
@@ -181,7 +186,10 @@ fn convert_result(
             let detail = (result.reason).map_or_else(String::new, |reason| format!(": {reason:?}"));
             VerifiedResult::Declined {
                 status,
-                reason: format!("unproved status {status:?}{detail}"),
+                reason: truncate_message(
+                    format!("unproved status {status:?}{detail}"),
+                    MAX_REASON_BYTES,
+                ),
             }
         }
     }

@@ -8,6 +8,7 @@ mod failover;
 mod hung_validators;
 mod migration;
 mod model;
+mod oversized_responses;
 mod payments;
 mod reads;
 mod statements;

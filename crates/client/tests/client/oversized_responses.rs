@@ -1,0 +1,117 @@
+//! One faulty validator's responses take neither much memory nor the time of a read.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use delmora_types::api::{
+    StatementFrame, StatementRange, StatementSlot, StatementStart, encode_frame,
+};
+use delmora_types::{EncodedBody, Slot, StatementHead};
+use futures_util::stream::{self, BoxStream, StreamExt};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+
+use super::*;
+
+/// Returns the URL of a server that answers `path` with `status` and `build_body`, and all else with 503.
+async fn start_server(
+    path: &'static str,
+    status: u16,
+    build_body: impl Fn() -> BoxStream<'static, Bytes> + Clone + Send + 'static,
+) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let service = hyper::service::service_fn(move |request: http::Request<_>| {
+        let (status, body) = match request.uri().path() == path {
+            true => (status, build_body()),
+            false => (503, stream::empty().boxed()),
+        };
+        let body = StreamBody::new(body.map(|bytes| Ok::<_, Infallible>(Frame::data(bytes))));
+        std::future::ready(http::Response::builder().status(status).body(body))
+    });
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(builder.serve_connection(TokioIo::new(stream), service.clone()));
+        }
+    });
+    url
+}
+
+/// KB720.
+#[tokio::test]
+async fn a_transfer_keeps_only_the_ends_of_a_long_refusal() {
+    let network = MockNetwork::start(4).await;
+    let detail = format!("first{}last", "\u{1}".repeat(1 << 20));
+    let problem = serde_json::json!({"title": "Forbidden", "status": 403, "detail": detail});
+    let body = Bytes::from(problem.to_string());
+    let build_body = move || stream::iter([body.clone()]).boxed();
+    let url = start_server("/v1/transfers", 403, build_body).await;
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        config.endpoints[0].url = url;
+    });
+    let result = client.submit_transfer(create_transfer(&network)).await;
+    let text = result.unwrap_err().to_string();
+    assert!(text.len() < 600, "{} bytes", text.len());
+    assert!(text.contains("first") && text.contains("last\""), "{text}");
+}
+
+/// KB714.
+#[tokio::test(flavor = "multi_thread")]
+async fn invented_entries_are_bounded_and_leave_the_read_timeout_to_another_validator() {
+    const TRANSFERS_PER_SLOT: u64 = 250;
+    let network = MockNetwork::start(4).await;
+    let start = encode_frame(&StatementFrame::Start(StatementStart {
+        version: StatementStart::VERSION,
+        range: StatementRange {
+            member: MemberId(1),
+            from: Slot(1),
+            to: None,
+        },
+        head: StatementHead::EMPTY,
+        slot_proof: network
+            .keys
+            .prove_slot(&network.wait_for_block(Slot(1)).await),
+    }));
+    let body = TransferBody {
+        remittance: "x".repeat(4096),
+        ..build_body()
+    };
+    let body = EncodedBody::from(sign_body(&network, &body).as_ref());
+    let sent_bytes = Arc::new(AtomicUsize::new(0));
+    let counter = sent_bytes.clone();
+    let encode_slot = move |index: u64| {
+        let frame = encode_frame(&StatementFrame::Entries(StatementSlot {
+            slot: Slot(index + 1),
+            timestamp_ms: 1,
+            first_number: index * TRANSFERS_PER_SLOT + 1,
+            transfers: vec![body.clone(); TRANSFERS_PER_SLOT as usize],
+        }));
+        counter.fetch_add(frame.len(), Relaxed);
+        // At 10 MB/s, the first 32 MiB take longer than `read_timeout`.
+        async {
+            tokio::time::sleep(Duration::from_millis(90)).await;
+            frame
+        }
+    };
+    let build_body = move || {
+        let entries = stream::iter(0..).then(encode_slot.clone());
+        (stream::iter([start.clone()])
+            .chain(entries)
+            .map(Bytes::from))
+        .boxed()
+    };
+    let url = start_server("/v1/members/1/statement", 200, build_body).await;
+    let client = start_client_with(&network, |config| {
+        config.endpoints[0].url = url;
+        config.read_timeout = Duration::from_secs(2);
+    });
+    let mut follower = client.follow_statement(MemberId(1), Slot(1), None);
+    let part = follower.next_part().await.unwrap().unwrap();
+    assert_eq!(part.get_last_slot(), Slot(1));
+    let sent_bytes = sent_bytes.load(Relaxed);
+    assert!((1..48 << 20).contains(&sent_bytes), "{sent_bytes} bytes");
+}
