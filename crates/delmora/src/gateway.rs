@@ -60,6 +60,8 @@ async fn run_gateway(path: &Path, client_runtime: &Runtime) -> Result<()> {
     network.client_config.read_timeout = READ_TIMEOUT;
     network.client_config.max_pending_bytes = MAX_PENDING_BYTES;
     network.client_config.has_ledger_ids = true;
+    // Equal details have an equal creation time, so they are no payment of another date.
+    network.client_config.has_unique_ids = true;
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,

@@ -345,3 +345,20 @@ async fn a_refused_row_of_a_batch_without_a_marker_can_be_retried() {
     fixture.mock.set_cap_enforcement(false).await;
     assert_counts(retry_text(&fixture, &text, None).await, &[(Finalized, 1)]);
 }
+
+/// KB610. Release 0.5.0 left the renewal's branch open, and nothing leads from that id to the first.
+#[tokio::test]
+#[should_panic = "a paid payment is refused"]
+async fn a_signed_renewal_reports_a_retry_of_release_0_5_0() {
+    let (fixture, text, renewal_id) = start_with_refused_derived_id(true).await;
+    let first_id = fixture.parse_rows(&text, 0, None)[0].get_key().id;
+    let retry = sign_id(&fixture, derive_retry_id(&first_id, 1));
+    fixture.mock.finalize_transfers(&[retry]).await;
+    assert_eq!(fixture.list_paid_amounts().await, [5]);
+    let client = fixture.network.start_client().unwrap();
+    let result = client.submit_transfer(sign_id(&fixture, renewal_id)).await;
+    assert!(
+        !matches!(result, Ok(Resolution::LimitExceeded(_))),
+        "a paid payment is refused"
+    );
+}
