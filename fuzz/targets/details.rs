@@ -62,7 +62,7 @@ fn check_details(bytes: &[u8], known_values: &[&str]) {
     }
     let document = message.get_document();
     for (name, xml) in [
-        (document.get_definition(), document.write_xml()),
+        (document.get_definition(), document.write_portable_xml()),
         ("camt.054.001.08", write_notification(&message)),
     ] {
         assert!(xml.len() <= MAX_OUTPUT_BYTES, "{} bytes", xml.len());

@@ -129,7 +129,7 @@ impl<'a> From<&'a Booking<'_>> for IncomingPayment<'a> {
             creditor_account,
             remittance,
             message_definition: message.map(|message| message.get_document().get_definition()),
-            document: message.map(|message| message.get_document().write_xml()),
+            document: message.map(|message| message.get_document().write_portable_xml()),
         }
     }
 }

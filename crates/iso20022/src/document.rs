@@ -208,6 +208,24 @@ impl Document {
         })
     }
 
+    /// Like [`Self::write_xml`], for a bank's parser. No URI has `|`, `{` or `}`, and libxml2 and expat fail on a
+    /// namespace that does. If there is one, those and `%` are percent-encoded in all, which keeps them distinct.
+    pub fn write_portable_xml(&self) -> String {
+        const SEPARATORS: [char; 3] = ['|', '{', '}'];
+        let xml = self.write_xml();
+        if !xml.contains(SEPARATORS) {
+            return xml;
+        }
+        let (mut copy, mut has_separator) = (self.clone(), false);
+        copy.root.visit_namespaces(&mut |namespace| {
+            has_separator |= namespace.contains(SEPARATORS);
+            for character in ['%'].into_iter().chain(SEPARATORS) {
+                *namespace = namespace.replace(character, &format!("%{:X}", character as u8));
+            }
+        });
+        if has_separator { copy.write_xml() } else { xml }
+    }
+
     /// Returns the XML, without prefixes or indentation.
     pub fn write_xml(&self) -> String {
         let mut output = String::with_capacity(self.root.estimate_byte_size() + 128);

@@ -113,15 +113,6 @@ impl Element {
         attribute.map(|(_, value)| value.as_str())
     }
 
-    /// Returns the attributes without `xsi:nil`, `xsi:type` and their declarations, which come last. The details
-    /// that release 0.5.0 wrote lack those.
-    pub fn get_plain_attributes(&self) -> &[(Cow<'static, str>, String)] {
-        let index = (self.attributes.iter()).position(|(key, value)| {
-            key.starts_with("xmlns:") && value == SCHEMA_INSTANCE_NAMESPACE
-        });
-        &self.attributes[..index.unwrap_or(self.attributes.len())]
-    }
-
     /// Returns the first descendant at `path`, such as `PmtId/UETR`.
     pub fn find_element(&self, path: &str) -> Option<&Self> {
         path.split('/').try_fold(self, |parent, name| {
@@ -148,6 +139,16 @@ impl Element {
             .fold((1, name_bytes + self.text.len()), |sum, item| {
                 (sum.0 + item.0, sum.1 + item.1)
             })
+    }
+
+    /// Yields the value of each namespace declaration in the subtree to `visit`.
+    pub fn visit_namespaces(&mut self, visit: &mut impl FnMut(&mut String)) {
+        for (key, value) in &mut self.attributes {
+            if key.split(':').next() == Some(NAMESPACE_ATTRIBUTE) {
+                visit(value);
+            }
+        }
+        (self.children.iter_mut()).for_each(|child| child.visit_namespaces(visit));
     }
 
     /// Writes the start tag and the content, so that further children can follow.

@@ -137,3 +137,12 @@ fn content_that_the_schema_declares_must_be_valid() {
     let message = parse_valid(&build_xml("", &invalid, 1));
     assert_eq!(encode_document(message.get_document(), &[], 4_096), None);
 }
+
+#[test]
+fn a_delivered_namespace_has_no_separator_of_a_parser() {
+    let write_content = |content| decode_content(content, 1).unwrap().write_portable_xml();
+    assert!(
+        write_content(r#"<a xmlns="urn:{|}%">|</a>"#).contains(r#"<a xmlns="urn:%7B%7C%7D%25">|"#)
+    );
+    assert!(write_content(r#"<a xmlns="urn:%20">|</a>"#).contains(r#"<a xmlns="urn:%20">|"#));
+}
