@@ -198,12 +198,17 @@ impl Archive {
 
     /// Returns the chain hash of `slot`, unless that slot and the next one are both missing.
     pub fn find_chain_hash(&self, slot: Slot) -> Result<Option<Hash>> {
-        if slot > self.get_last_slot() {
-            return Ok(None);
-        }
-        match self.find_slot(slot, Segment::read_summary)? {
+        match self.find_summary(slot)? {
             Some(summary) => Ok(Some(summary.link.chain_hash)),
             None => self.find_hash_from_next_slot(slot),
+        }
+    }
+
+    /// Returns `None` unless `slot` is committed and intact.
+    pub fn find_summary(&self, slot: Slot) -> Result<Option<SlotSummary>> {
+        match slot > self.get_last_slot() {
+            true => Ok(None),
+            false => self.find_slot(slot, Segment::read_summary),
         }
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use delmora_types::{
-    ChainSnapshot, ChainState, Genesis, Hash, MemberId, Sibling, Slot, StatementHead, StatementTree,
+    ChainSnapshot, ChainState, Genesis, Hash, MemberId, Sibling, Slot, SlotSummary, StatementHead,
+    StatementTree,
 };
 
 use super::locations::SlotLocations;
@@ -179,16 +180,19 @@ impl StatementIndex {
         require_intact(period, self.is_in_chain(&file)?.then_some(file))
     }
 
-    /// Returns whether the archive confirms the state after `file`. The checksums also hold for the
+    /// Returns whether the archive confirms the heads in `file`. The checksums also hold for the
     /// file of a fork with the same genesis.
     fn is_in_chain(&self, file: &PeriodFile) -> Result<bool> {
         let key = (file.period, file.header.snapshot.checksum);
         if self.state.lock().confirmed_files.contains(&key) {
             return Ok(true);
         }
-        let snapshot: ChainSnapshot = file.read_value(file.header.snapshot)?;
-        let link = require_intact(file.period, snapshot.find_last_link())?;
-        if self.archive.find_chain_hash(file.period.last)? != Some(link.chain_hash) {
+        let is_confirmed = match self.archive.find_summary(file.period.last)? {
+            Some(summary) => file.has_heads_of(&summary)?,
+            // Only the snapshot, which has every member's totals, has the chain hash.
+            None => self.read_snapshot(file).map(|_| true)?,
+        };
+        if !is_confirmed {
             return Ok(false);
         }
         let confirmed_files = &mut self.state.lock().confirmed_files;
@@ -196,9 +200,39 @@ impl StatementIndex {
         confirmed_files.push_front(key);
         Ok(true)
     }
+
+    /// Returns the snapshot of `file`, without its heads, if the archive confirms its chain hash.
+    fn read_snapshot(&self, file: &PeriodFile) -> Result<ChainSnapshot> {
+        let snapshot: ChainSnapshot = file.read_value(file.header.snapshot)?;
+        let link = require_intact(file.period, snapshot.find_last_link())?;
+        let is_confirmed = self.archive.find_chain_hash(file.period.last)? == Some(link.chain_hash);
+        require_intact(file.period, is_confirmed.then_some(snapshot))
+    }
+
+    /// Returns the state after the period of `file`.
+    pub(super) fn read_state(&self, file: &PeriodFile, genesis: &Genesis) -> Result<ChainState> {
+        let mut snapshot = self.read_snapshot(file)?;
+        for entry in &file.header.pages {
+            (snapshot.heads).extend(file.read_value::<Page>(entry.page)?.heads);
+        }
+        require_intact(
+            file.period,
+            ChainState::from_snapshot(genesis, snapshot).ok(),
+        )
+    }
 }
 
 impl PeriodFile {
+    /// Returns whether the period's last slot, which has `summary`, commits to this file's heads.
+    /// It reads one page.
+    fn has_heads_of(&self, summary: &SlotSummary) -> Result<bool> {
+        let member = self.header.pages[0].first_member;
+        let (head, path) = require_intact(self.period, self.read_head(member)?)?;
+        let root = (summary.get_commitment()).map(|commitment| commitment.summary.statements_root);
+        Ok(root == Some(head.compute_root(member, &path))
+            && self.get_timestamp_ms(self.period.last) == summary.header.timestamp_ms)
+    }
+
     pub fn get_timestamp_ms(&self, slot: Slot) -> u64 {
         self.header.timestamps_ms[(slot.0 - self.period.first.0) as usize]
     }
@@ -247,19 +281,5 @@ impl PeriodFile {
             Ok(index) => self.read_value(page.runs[index]).map(Some),
             Err(_) => Ok(None),
         }
-    }
-
-    /// Returns the state after this period.
-    pub fn read_state(&self, genesis: &Genesis) -> Result<ChainState> {
-        let mut snapshot: ChainSnapshot = self.read_value(self.header.snapshot)?;
-        for entry in &self.header.pages {
-            snapshot
-                .heads
-                .extend(self.read_value::<Page>(entry.page)?.heads);
-        }
-        require_intact(
-            self.period,
-            ChainState::from_snapshot(genesis, snapshot).ok(),
-        )
     }
 }

@@ -121,7 +121,7 @@ impl StatementIndex {
             Some(state) => Ok(Some((*state).clone())),
             None => allow_missing(
                 self.open_file(period)
-                    .and_then(|file| file.read_state(genesis)),
+                    .and_then(|file| self.read_state(&file, genesis)),
             ),
         }
     }

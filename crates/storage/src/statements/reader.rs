@@ -35,7 +35,7 @@ impl StatementIndex {
         let period = self.get_period(slot);
         let unwritten = self.state.lock().unwritten_periods.get(&period).cloned();
         unwritten.map_or_else(
-            || (self.read_file(period, |file| file.read_state(genesis))).map(Arc::new),
+            || (self.read_file(period, |file| self.read_state(&file, genesis))).map(Arc::new),
             Ok,
         )
     }

@@ -247,6 +247,39 @@ fn damaged_lost_or_misplaced_file_is_never_served_and_is_rebuilt() {
     }
 }
 
+/// KB696. The snapshot is the end of a file, so damage there shows whether a read decodes it.
+#[test]
+fn a_statement_reads_no_snapshot() {
+    let machine = build_machine(1, false);
+    drop(machine.fill_ledger(LAST_SLOT));
+    let path = get_file_path(41);
+    let snapshot_offset = read_file(&machine.disk, &path).len() - 100;
+    invert_byte(&machine.disk, &path, snapshot_offset);
+    let ledger = machine.open_ledger().unwrap();
+    check_statement(&ledger, 130, 41).unwrap();
+    assert!(ledger.get_reader().read_period_state(Slot(48)).is_err());
+}
+
+#[test]
+fn the_file_of_a_fork_is_not_served() {
+    let [machine, fork] = [0, 1].map(|offset_ms| Machine {
+        chain: Box::leak(Box::new(ModelChain::generate_version_3(
+            1, 80, 2_000, offset_ms,
+        ))),
+        ..Machine::new(MemoryFileSystem::new(offset_ms), false)
+    });
+    let read_head = |ledger: Ledger| {
+        ledger
+            .get_reader()
+            .read_statement_head(MemberId(0), Slot(48))
+    };
+    read_head(machine.fill_ledger(80)).unwrap();
+    read_head(fork.fill_ledger(80)).unwrap();
+    let path = get_file_path(41);
+    write_file(&machine.disk, &path, &read_file(&fork.disk, &path));
+    assert!(read_head(machine.open_ledger().unwrap()).is_err());
+}
+
 /// KB672.
 #[test]
 fn a_read_of_a_period_state_has_any_damage_that_it_meets_repaired() {
