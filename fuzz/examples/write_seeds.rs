@@ -313,11 +313,11 @@ fn main() {
     ] {
         let document = delmora_iso20022::Document::parse_bytes(xml.as_bytes()).unwrap();
         write_seed("iso20022", xml.as_bytes());
-        write_seed(
-            "iso20022",
-            &delmora_iso20022::encode_document(&document, &[], 4_096).unwrap(),
-        );
+        let bytes = delmora_iso20022::encode_document(&document, &[], 4_096).unwrap();
+        write_seed("details", &bytes);
     }
+    let content = r#"<a xmlns="urn:x" xmlns:p="urn:p" p:b="1" xmlns:i="http://www.w3.org/2001/XMLSchema-instance" i:type="p:T"><p:c i:nil="1">&lt;</p:c></a>"#;
+    write_seed("details", content.as_bytes());
     write_seed("frames", b"\x02\0\0\0\x03abc\0\0\0\0");
     let message = build_signed_message("delmora/v1/test", &[b"payload"]);
     write_seed(

@@ -1,4 +1,4 @@
-//! A bank's XML message, and another member's compact details. Each input is read as both.
+//! A bank's XML message.
 #![no_main]
 
 use delmora_iso20022::{
@@ -47,11 +47,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(message) = Message::parse_bytes(input) {
         if message.get_kind().is_payment() && message.rejection.is_none() {
             let paid = parse_valid(&message.extract_document(0).write_xml());
-            assert!(message.has_same_transaction(0, &paid));
+            assert!(message.has_same_values(0, &paid));
         }
-        check_message(message);
-    }
-    if let Some(Ok(message)) = decode_document(input, &[]).map(Message::from_document) {
         check_message(message);
     }
 });

@@ -12,6 +12,7 @@ mod state;
 mod stored;
 mod terms;
 mod totals;
+mod totals_column;
 
 pub use account::{Account, CurrencyAccount, Cycle};
 pub use agent_key::{AGENT_KEY_FILE, create_agent_key};
@@ -21,6 +22,7 @@ pub use state::SettlementState;
 pub(crate) use stored::StoredSettlement;
 pub use terms::{CycleSchedule, InitialCap, InitialSettlement, SettlementTerms};
 pub use totals::{CurrencyCode, Totals};
+pub(crate) use totals_column::TotalsColumn;
 
 /// The limit on the currencies that have caps.
 pub const MAX_CURRENCY_COUNT: usize = 16;

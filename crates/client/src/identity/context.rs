@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
@@ -20,6 +23,10 @@ use crate::{ClientConfig, Error};
 /// The imports between two progress markers.
 const PROGRESS_INTERVAL: u64 = 50_000;
 
+/// How long after the switch the validators may not have agreed on the post-dated ids. They normally take a
+/// second, but must first read the blocks of release 0.4.0, which can take days.
+const MAX_AGREEMENT_DELAY_MS: u64 = 30 * 86_400_000;
+
 /// How far a migration has read the member's statement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MigrationProgress {
@@ -35,9 +42,12 @@ pub(crate) struct Identity {
     pub attempts: SigningQueue,
     /// [`PROGRESS_INTERVAL`], except in tests.
     pub progress_interval: AtomicU64,
+    pub has_unique_ids: bool,
     max_history_transfer_count: u64,
     /// Whether a slot of protocol version 4 is provably decided. Its configuration is proved before that.
     has_switched: AtomicBool,
+    /// Whether that slot was within [`MAX_AGREEMENT_DELAY_MS`] of the switch.
+    pub(super) is_switch_recent: AtomicBool,
     members: Mutex<HashMap<MemberId, Arc<MemberState>>>,
 }
 
@@ -51,6 +61,8 @@ pub(super) struct PostDatedBound {
     pub until_ms: Option<u64>,
     /// Every validator that stated one at `fetched_at` had skipped slots.
     pub is_unknown: bool,
+    /// The highest time that `f + 1` validators reached at `fetched_at`, or half of those that answered.
+    pub majority_until_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -58,6 +70,8 @@ pub(super) struct MemberState {
     /// Whether the ledger provably remembers all of the member's ids.
     pub is_migrated: AtomicBool,
     pub history: tokio::sync::Mutex<History>,
+    /// Whether its statement exceeds `max_history_transfer_count`.
+    pub is_history_too_long: AtomicBool,
     pub post_dated: Mutex<PostDatedBound>,
     /// The migration that is running.
     pub migration: Mutex<Option<SharedMigration>>,
@@ -68,8 +82,10 @@ impl Identity {
     pub fn new(pool: Arc<Pool>, config: &ClientConfig) -> Self {
         Self {
             attempts: SigningQueue::start_task(pool.clone(), config),
+            has_unique_ids: config.has_unique_ids,
             max_history_transfer_count: config.max_history_transfer_count,
             has_switched: AtomicBool::new(pool.verifier.get_switch_slot() == Some(Slot(1))),
+            is_switch_recent: AtomicBool::new(false),
             progress_interval: AtomicU64::new(PROGRESS_INTERVAL),
             members: Mutex::default(),
             pool,
@@ -86,7 +102,7 @@ impl Identity {
 
     /// Returns whether every later block is known to have protocol version 4.
     pub fn has_switched(&self) -> bool {
-        self.has_switched.load(Relaxed)
+        self.has_switched.load(Acquire)
     }
 
     /// Returns whether the ledger is known to remember every id of `member`.
@@ -105,10 +121,15 @@ impl Identity {
         let Some(switch_slot) = self.pool.verifier.get_switch_slot() else {
             return Ok(None);
         };
-        if !self.has_switched() && self.find_tip_slot().await? < switch_slot {
-            return Ok(None);
+        if !self.has_switched() {
+            let Some(slot_count) = self.find_tip_slot().await?.0.checked_sub(switch_slot.0) else {
+                return Ok(None);
+            };
+            let age_ms =
+                slot_count.saturating_mul(self.pool.verifier.get_parameters().slot_interval_ms);
+            (self.is_switch_recent).store(age_ms < MAX_AGREEMENT_DELAY_MS, Relaxed);
+            self.has_switched.store(true, Release);
         }
-        self.has_switched.store(true, Relaxed);
         Ok(Some(switch_slot.saturating_sub(1)))
     }
 
@@ -154,12 +175,10 @@ impl Identity {
         {
             self.pool.fetch_configuration().await?;
         }
-        (history.extend_through(
-            &self.pool,
-            member,
-            last_slot,
-            self.max_history_transfer_count,
-        ))
-        .await
+        let max_count = self.max_history_transfer_count;
+        let result = (history.extend_through(&self.pool, member, last_slot, max_count)).await;
+        let is_too_long = history.check_length(member, max_count).is_err();
+        (self.get_member(member).is_history_too_long).store(is_too_long, Relaxed);
+        result
     }
 }

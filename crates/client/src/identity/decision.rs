@@ -1,17 +1,20 @@
 //! Turns the validators' answers into the status of a payment. Where protocol versions 2 and 3 may have
 //! paid an id and forgotten it, or paid it twice, the debtor's statement decides.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use delmora_types::api::{EvidenceVerifier, IdUse, Verdict};
+use delmora_types::api::{
+    EvidenceVerifier, IdUse, MAX_KEYS_PER_LOOKUP, Verdict, compute_dated_deadline_ms,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Fingerprints, IdKind, IndexEntry, MemberId, Parameters, Slot};
 
 use super::context::Identity;
-use super::debits::Debit;
+use super::debits::{Debit, DebitReader};
 use super::history::History;
 use crate::bulk_lookup::{visit_lookups, visit_used_keys};
 use crate::id_state::{IdState, ProvedUse};
+use crate::lookup::confirmation::Confirmer;
 use crate::payment::Query;
 use crate::{Error, LookupKey, PaymentResult, PaymentStatus};
 
@@ -39,9 +42,9 @@ pub(super) fn is_dated_attempt(
     })
 }
 
-fn classify_use(query: &Query, id_use: &ProvedUse, parameters: &Parameters) -> Verdict {
+fn classify_use(query: &Query, id_use: &ProvedUse, parameters: &Parameters) -> Option<Verdict> {
     if id_use.is_refused {
-        return Verdict::LimitExceeded;
+        return Some(Verdict::LimitExceeded);
     }
     let timestamp_ms = id_use.finality.receipt.header.timestamp_ms;
     query.classify_use(id_use.transfer.as_ref(), timestamp_ms, parameters)
@@ -75,7 +78,7 @@ fn select_debit(
     query: &Query,
     history: &History,
     parameters: &Parameters,
-) -> Option<(Verdict, Debit)> {
+) -> Option<(Option<Verdict>, Debit)> {
     let classify_debit = |debit: &Debit| {
         let id_use = IdUse {
             is_cancellation: false,
@@ -85,15 +88,15 @@ fn select_debit(
             expires_at_ms: debit.expires_at_ms,
             timestamp_ms: debit.timestamp_ms,
         };
-        let verdict = id_use.classify_payment(query.key.into(), query.first_date_ms, parameters);
-        (verdict, *debit)
+        (query.classify_id_use(id_use, parameters), *debit)
     };
     (history.iter_debits(query.key.key.id).map(classify_debit)).max_by_key(|(verdict, debit)| {
         let has_same_deadline = Some(debit.expires_at_ms) == query.key.expires_at_ms;
         (
-            *verdict == Verdict::Finalized,
+            *verdict == Some(Verdict::Finalized),
             has_same_deadline,
-            *verdict == Verdict::Duplicate,
+            verdict.is_none(),
+            *verdict == Some(Verdict::Duplicate),
         )
     })
 }
@@ -115,6 +118,17 @@ fn is_attempt_excluded(
         .map(|debit| IndexEntry::compute_retention_ms(&key, debit.timestamp_ms, window_ms))
         .max();
     deadline_ms < Some(history.next_start_ms) || deadline_ms <= retention_ms
+}
+
+/// Returns whether no attempt of the payment of `query` was valid before protocol version 4, which began at `switch_ms`.
+fn is_after_switch(query: &Query, switch_ms: u64, parameters: &Parameters) -> bool {
+    let window_ms = parameters.get_deduplication_window_ms();
+    let first_deadline_ms =
+        (query.first_date_ms).map(|date_ms| compute_dated_deadline_ms(date_ms, parameters));
+    // An eighth of the window covers the timestamps that are ahead of their slot's start.
+    let min_deadline_ms = switch_ms.saturating_add(window_ms + window_ms / 8);
+    query.get_deadline_ms(parameters) > Some(min_deadline_ms)
+        && first_deadline_ms.is_none_or(|deadline_ms| deadline_ms > min_deadline_ms)
 }
 
 /// Returns the result for an id that has no debit in the member's history.
@@ -144,6 +158,15 @@ fn convert_unchecked_state(
     let is_valid = match &state {
         IdState::Used(id_use) => id_use.decides_attempt && is_lasting,
         IdState::Unknown => false,
+        // Version 3 may have paid the id before its range. A renewal or a cancellation then migrates the debtor.
+        IdState::Expired { is_final: true } => {
+            return PaymentResult {
+                reason: format!(
+                    "the range of its dated id has ended, but only the debtor's statement or its migration shows that protocol version 3 did not pay it: {error}"
+                ),
+                ..PaymentStatus::Expired { is_final: false }.into()
+            };
+        }
         _ => true,
     };
     if is_valid {
@@ -174,7 +197,7 @@ impl Identity {
                     || query.key.expires_at_ms.is_none()
                     || receipt.decides_claim(applied, query.key.into(), parameters);
                 return !is_own_use
-                    || classify_use(query, id_use, parameters) != Verdict::Finalized;
+                    || classify_use(query, id_use, parameters) != Some(Verdict::Finalized);
             }
             // Version 3 may have paid it before its range, which the validators do not check.
             IdState::Expired { is_final: true } => true,
@@ -184,9 +207,8 @@ impl Identity {
                     let range_start_ms =
                         range_end_ms.saturating_sub(parameters.get_deduplication_window_ms());
                     !(range_start_ms..=range_end_ms).contains(&get_unix_time_ms())
-                        || !self.has_switched()
-                            && (!is_dated_attempt(query.key, parameters)
-                                || self.may_be_post_dated(key))
+                        || !self.has_switched() && !is_dated_attempt(query.key, parameters)
+                        || self.may_be_post_dated(key)
                 }
                 None => key.get_kind() == IdKind::Permanent,
             },
@@ -221,6 +243,38 @@ impl Identity {
             let results =
                 (self.decide_from_history(undecided.by_ref().take(indices.len()).collect())).await;
             (indices.iter().zip(results)).try_for_each(|(index, result)| visit(*index, result))?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::look_up_queries`], for derived ids, which no history concerns. A result is `Unknown` only
+    /// if `f + 1` current validators, or all that are listed, give that answer.
+    pub async fn confirm_queries<E: From<Error>>(
+        &self,
+        queries: &[Query],
+        confirmer: &Confirmer,
+        mut visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (keys, parameters) = (
+            Vec::from_iter(queries.iter().map(|query| query.key)),
+            &self.pool.verifier.get_parameters(),
+        );
+        let mut unused_indices = Vec::new();
+        let visit_state = |index: usize, state| match state {
+            IdState::Unknown | IdState::Indeterminate(_) => {
+                unused_indices.push(index);
+                Ok(())
+            }
+            state => visit(index, convert_state(&queries[index], state, parameters)),
+        };
+        visit_lookups(&self.pool, &keys, visit_state).await?;
+        for indices in unused_indices.chunks(MAX_KEYS_PER_LOOKUP) {
+            let keys = Vec::from_iter(indices.iter().map(|&index| keys[index]));
+            let required_count = self.pool.count_required_refusals();
+            let states = (confirmer.confirm_unused(&self.pool, &keys, required_count)).await;
+            for (&index, state) in indices.iter().zip(states) {
+                visit(index, convert_state(&queries[index], state, parameters))?;
+            }
         }
         Ok(())
     }
@@ -271,17 +325,23 @@ impl Identity {
         let mut history = member_state.history.lock().await;
         // It is read first, so that `true` implies a history through the last slot of version 3.
         let has_switched = self.has_switched();
-        let update = self.update_history(member, &mut history).await;
+        let mut update = self.update_history(member, &mut history).await;
+        let mut scanned = None;
+        if matches!(update, Err(Error::Unsupported(_))) && self.is_known_migrated(member) {
+            let scan = self.scan_long_history(member, &mut items, results).await;
+            update = scan.map(|history| scanned = Some(history));
+        }
+        let debits = scanned.as_ref().unwrap_or(&history);
         for (index, query, state) in items {
-            results[index] = match (&update, select_debit(&query, &history, parameters), state) {
+            results[index] = match (&update, select_debit(&query, debits, parameters), state) {
                 (Err(error), _, state) => convert_unchecked_state(&query, state, error, parameters),
                 (_, None, IdState::Used(id_use)) => explain_open_use(id_use.finality.slot),
                 (_, None, state) => convert_unused_state(&query, state, parameters),
                 (_, Some((verdict, debit)), state) => {
                     let is_excluded = matches!(&state, IdState::Used(id_use) if id_use.decides_attempt)
-                        || is_attempt_excluded(&query, &history, has_switched, parameters);
+                        || is_attempt_excluded(&query, debits, has_switched, parameters);
                     match state {
-                        _ if verdict != Verdict::Finalized && !is_excluded => {
+                        _ if verdict != Some(Verdict::Finalized) && !is_excluded => {
                             explain_open_use(debit.slot)
                         }
                         IdState::Used(id_use) if id_use.finality.slot == debit.slot => {
@@ -299,10 +359,39 @@ impl Identity {
         self.fetch_receipts(&missing_receipts, results).await;
     }
 
+    /// For a migrated member whose statement is too long to cache. It decides and removes the `items` whose
+    /// receipt suffices, and returns the debits of the others' ids.
+    async fn scan_long_history(
+        &self,
+        member: MemberId,
+        items: &mut Vec<(usize, Query, IdState)>,
+        results: &mut [PaymentResult],
+    ) -> Result<History, Error> {
+        let (last_slot, parameters) = (
+            self.require_switch("it").await?,
+            &self.pool.verifier.get_parameters(),
+        );
+        let mut reader =
+            DebitReader::new(&self.pool, member, last_slot.saturating_sub(1), last_slot);
+        let switch_ms = (reader.next_part().await?).map_or(u64::MAX, |part| part.next_start_ms);
+        let is_decided = |(_, query, state): &mut (usize, Query, IdState)| {
+            matches!(state, IdState::Used(id_use) if id_use.decides_attempt)
+                || is_after_switch(query, switch_ms, parameters)
+        };
+        for (index, query, state) in items.extract_if(.., is_decided) {
+            results[index] = convert_state(&query, state, parameters);
+        }
+        let ids = HashSet::from_iter(items.iter().map(|(_, query, _)| query.key.key.id));
+        match ids.is_empty() {
+            true => Ok(History::default()),
+            false => History::scan_ids(&self.pool, member, last_slot, &ids).await,
+        }
+    }
+
     /// Sets the results of queries whose debit is known, once its receipt is verified.
     async fn fetch_receipts(
         &self,
-        items: &[(usize, Query, Verdict, Debit)],
+        items: &[(usize, Query, Option<Verdict>, Debit)],
         results: &mut [PaymentResult],
     ) {
         let parameters = &self.pool.verifier.get_parameters();

@@ -34,6 +34,8 @@ pub enum Behavior {
     SkippedSlots,
     /// Streams blocks that commit to another configuration, and no chain proof.
     FalseConfigurations,
+    /// Serves no proof of a configuration, and follows the API otherwise.
+    WithheldConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
     OmittedSlotProofs,
     /// Answers each request for a slot's proof with that of slot 1.
@@ -58,6 +60,14 @@ pub enum Behavior {
     HiddenLaterUses,
     /// Answers `indeterminate` for each id that took effect, and follows the API for the others.
     UnreadableUses,
+    /// States that no id is post-dated, and admits those that are.
+    HiddenPostDating,
+    /// States that every id is post-dated.
+    FalsePostDating,
+    /// Proves the expiry of an attempt in place of that of its whole id.
+    AttemptAbsences,
+    /// Gives every derived id this status in a lookup, and follows the API otherwise.
+    DerivedStatus(TransferStatus),
     /// Reports every transfer as expired, with the signatures of f validators.
     ShortAbsences,
     /// Proves expiries with the signatures of f + 1 validators, as release 0.4.0 does.

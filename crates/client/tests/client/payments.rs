@@ -307,8 +307,17 @@ async fn only_an_expired_body_is_renewed_and_only_once() {
     else {
         panic!("{renewals:?}")
     };
-    for (transfer, id) in [(permanent, [2; 16]), (dated, derive_renewal_id(&dated_id))] {
-        assert_eq!(transfer.as_ref().to_body(), build_dated_body(id, now_ms));
+    let offset_ms = permanent.as_ref().get_expires_at_ms() - expires_at_ms;
+    assert!(offset_ms < 10_000, "{offset_ms}");
+    for (transfer, id, date_ms) in [
+        (permanent, [2; 16], now_ms + offset_ms),
+        (dated, derive_renewal_id(&dated_id), now_ms),
+    ] {
+        let expected = TransferBody {
+            expires_at_ms: expires_at_ms + date_ms - now_ms,
+            ..build_dated_body(id, now_ms)
+        };
+        assert_eq!(transfer.as_ref().to_body(), expected);
         expect_finality(client.submit_transfer(transfer.clone()).await);
     }
     for renewal in &renew_bodies().await[..3] {
@@ -468,4 +477,20 @@ async fn no_expiry_is_computed_from_outdated_parameters_or_a_future_date() {
     ] {
         assert!(result.unwrap_err().to_string().contains(expected));
     }
+}
+
+#[tokio::test]
+async fn an_import_marker_whose_dated_id_has_ended_is_finally_expired() {
+    let (network, date_ms) = start_with_old_payments(&[], 2).await;
+    let import = delmora_types::ImportedId {
+        id: [1; 16],
+        slot: delmora_types::Slot(1),
+        fingerprint: [0; 16],
+    };
+    let body = delmora_types::Marker::Import(vec![import])
+        .to_body(build_key(make_dated_id(date_ms, "a")), 0);
+    let result = start_client(&network)
+        .submit_body(&body, get_secret_key(&network))
+        .await;
+    assert_eq!(result, Ok(Resolution::Expired { is_final: true }));
 }

@@ -1,22 +1,18 @@
 //! A snapshot that exceeds a peer message travels without its settlement totals, which follow in parts (R11).
 
 use std::mem;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ChainSnapshot;
 use crate::error::ensure;
 use crate::governance::Governance;
-use crate::settlement::Totals;
+use crate::settlement::TotalsColumn;
 use crate::{Genesis, Result, Slot, SlotCommitment};
-
-/// All members' totals in one currency and cycle.
-type Column = Arc<Vec<Totals>>;
 
 /// Consecutive columns of a snapshot's totals.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TotalsPart(Vec<Column>);
+pub struct TotalsPart(Vec<TotalsColumn>);
 
 impl TotalsPart {
     /// The columns of each part but the last.
@@ -24,13 +20,14 @@ impl TotalsPart {
 }
 
 impl ChainSnapshot {
-    fn iter_columns_mut(&mut self) -> impl Iterator<Item = &mut Column> {
+    fn iter_columns_mut(&mut self) -> impl Iterator<Item = &mut TotalsColumn> {
         (self.settlement.iter_mut()).flat_map(|settlement| settlement.iter_columns_mut())
     }
 
     /// Removes and returns the totals.
     pub fn take_totals(&mut self) -> Vec<TotalsPart> {
-        let columns = Vec::from_iter(self.iter_columns_mut().map(mem::take));
+        let take_column = |column| mem::replace(column, TotalsColumn::from_zeros(0));
+        let columns = Vec::from_iter(self.iter_columns_mut().map(take_column));
         let parts = columns.chunks(TotalsPart::COLUMN_COUNT);
         parts.map(|part| TotalsPart(part.to_vec())).collect()
     }
@@ -88,7 +85,7 @@ impl PartialSnapshot {
         let missing = Vec::from_iter(missing.take(TotalsPart::COLUMN_COUNT));
         ensure!(
             columns.len() == missing.len()
-                && columns.iter().all(|column| column.len() == member_count),
+                && (columns.iter()).all(|column| column.get_row_count() == member_count),
             "totals",
             "expected {} columns of {member_count} members in part {index}",
             missing.len()

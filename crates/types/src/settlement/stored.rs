@@ -8,7 +8,7 @@ use super::account::Cycle;
 use super::book::Book;
 use super::record::{AgentAction, AgentRecord, CapSetting};
 use super::terms::{CycleSchedule, SettlementTerms};
-use super::totals::Totals;
+use super::totals_column::TotalsColumn;
 use super::{MAX_CLOSED_CYCLE_COUNT, MAX_CURRENCY_COUNT};
 use crate::error::ensure;
 use crate::{Hash, MemberId, Result, Signature, Slot, codec};
@@ -58,7 +58,7 @@ impl StoredSettlement {
     }
 
     /// Iterates over the columns of all members' totals, by currency and then by cycle.
-    pub(crate) fn iter_columns_mut(&mut self) -> impl Iterator<Item = &mut Arc<Vec<Totals>>> {
+    pub(crate) fn iter_columns_mut(&mut self) -> impl Iterator<Item = &mut TotalsColumn> {
         (self.books.iter_mut()).flat_map(|book| {
             [&mut book.earlier_totals]
                 .into_iter()
@@ -70,8 +70,7 @@ impl StoredSettlement {
     pub(crate) fn validate_shape(&self, member_count: usize) -> Result<()> {
         let is_complete = |book: &Book| {
             book.cycle_totals.len() == self.cycles.len()
-                && (book.cycle_totals.iter().chain([&book.earlier_totals]))
-                    .all(|column| column.len() == member_count)
+                && (book.iter_columns()).all(|column| column.get_row_count() == member_count)
         };
         ensure!(
             (1..=MAX_CLOSED_CYCLE_COUNT + 1).contains(&self.cycles.len())
