@@ -60,4 +60,4 @@ A halt reproduces it in every seed: `bench halt --outage-s 4 --duration-s 24` wi
 | All fixes | 13.5, 16.4, 12.2, infinite | 1, 0, 0, 3,373 |
 | Also standbys while the chain is behind | 13.7, 13.6, 13.4, infinite | 3, 0, 0, 25,975 |
 
-Standbys are not kept. Seed 11 met the target with them, but it then had no long stall. The 40 coin slots were KB802; the rest of the slow catch-up was not isolated. Seed 2 of the halt was the known miss. On the release candidate its maximum is 12.8 s, which meets the limit, while seeds 1 and 3 to 7 have 19.6 s or more. So seed 1 is the known miss, and seed 2 still runs.
+Standbys are not kept. Seed 11 met the target with them, but it then had no long stall. Why the catch-up is slow was not isolated. Seed 2 of the halt was the known miss. On the release candidate its maximum is 12.8 s, which meets the limit, while seeds 1 and 3 to 7 have 19.6 s or more. So seed 1 is the known miss, and seed 2 still runs.

@@ -11,12 +11,7 @@ use crate::{Event, Message, timing};
 
 impl Instance {
     /// L4: joins `f + 1` timeouts, or as many as leave the current view without a quorum of live voters.
-    pub(super) fn join_timeouts(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        schedule: Schedule,
-    ) {
+    pub(super) fn join_timeouts(&mut self, context: &Context, outbox: &mut Outbox) {
         let committee = context.get_committee(self.slot);
         let joined = (self.timeout_tallies.iter())
             .rfind(|(_, tally)| tally.get_count() > committee.get_max_faults());
@@ -26,8 +21,6 @@ impl Instance {
         if let Some(tally) = self.timeout_tallies.get(&self.view)
             && self.own_timeouts.is_empty()
             && !(context.peers).has_quorum_without(committee, self.slot, tally.iter_senders())
-            // Faulty validators can time out a whole window. One moment's failure must not spoil it all.
-            && self.poll_imminence(context, outbox, schedule)
         {
             self.time_out_through(context, outbox, self.view, Event::TimedOutByJoining);
             // Only collectors see the first timeouts, and the others would wait for their deadlines.
@@ -45,14 +38,18 @@ impl Instance {
         outbox: &mut Outbox,
         schedule: Schedule,
     ) {
-        if !self.poll_imminence(context, outbox, schedule) {
+        let mut is_due = |time_ms| {
+            let timer = Timer::Slot(self.slot, SlotTimer::Suspicion);
+            (outbox.timers.poll_deadline(timer, time_ms, context.now)).is_ready()
+        };
+        let start_ms = context.to_monotonic_ms(schedule.start_ms);
+        if self.slot > context.pipeline.get_last_imminent()
+            || !is_due(start_ms.saturating_sub(timing::EARLY_TIMEOUT_LEAD_MS))
+        {
             return;
         }
-        let start_ms = context.to_monotonic_ms(schedule.start_ms);
         // This only sets the timer, since no message need arrive when silence starts to count.
-        if let Some(time_ms) = context.peers.get_stable_from_ms() {
-            self.poll_suspicion_timer(context, outbox, time_ms);
-        }
+        context.peers.get_stable_from_ms().map(is_due);
         if (context.chain_quality).is_censorship_possible(context.get_committee(self.slot)) {
             self.time_out_through(context, outbox, self.view, Event::TimedOutByChainQuality);
         }
@@ -72,19 +69,6 @@ impl Instance {
                 (self.emissions).push(Emission::ToAll(Message::Timeout(timeout)));
             }
         }
-    }
-
-    /// Returns whether the slot starts so soon that its views may be timed out on this validator's own evidence.
-    fn poll_imminence(&self, context: &Context, outbox: &mut Outbox, schedule: Schedule) -> bool {
-        let start_ms = context.to_monotonic_ms(schedule.start_ms);
-        let due_ms = start_ms.saturating_sub(timing::EARLY_TIMEOUT_LEAD_MS);
-        self.slot <= context.pipeline.get_last_imminent()
-            && self.poll_suspicion_timer(context, outbox, due_ms)
-    }
-
-    fn poll_suspicion_timer(&self, context: &Context, outbox: &mut Outbox, time_ms: u64) -> bool {
-        let timer = Timer::Slot(self.slot, SlotTimer::Suspicion);
-        (outbox.timers.poll_deadline(timer, time_ms, context.now)).is_ready()
     }
 
     fn find_skip_cause(
