@@ -201,7 +201,17 @@ impl Pool {
         let mut attempts = Attempts::start();
         loop {
             let (endpoint, sent_at) = (attempts.select_endpoint(self), Instant::now());
-            match apply_timeout(attempts.get_timeout(self, attempt_timeout), read(endpoint)).await {
+            let timeout = attempts.get_timeout(self, attempt_timeout);
+            // The long timeout of a large request is for a validator that works on it.
+            let probe_timeout = attempts.get_timeout(self, REQUEST_TIMEOUT);
+            let needs_probes = timeout > probe_timeout * 3 / 2 && self.connections.len() > 1;
+            let silence = self.connections[endpoint].wait_for_silence(probe_timeout);
+            let result = tokio::select! {
+                biased;
+                result = apply_timeout(timeout, read(endpoint)) => result,
+                error = silence, if needs_probes => Err(error),
+            };
+            match result {
                 Ok(value) => {
                     self.lower_timeouts(attempt_timeout, sent_at.elapsed());
                     return Ok((endpoint, value));

@@ -6,7 +6,7 @@ use delmora_types::api::{ConfigurationProofPage, TransferResult};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Configuration, Slot};
 use futures_util::future::join_all;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
@@ -137,6 +137,11 @@ impl Pool {
             )
         };
         let results = join_all((0..self.connections.len()).map(update)).await;
+        for (endpoint, result) in results.iter().enumerate() {
+            if let Err(error) = result {
+                self.record_failure(endpoint, error);
+            }
+        }
         results.iter().any(Result::is_ok)
     }
 
@@ -165,11 +170,15 @@ impl Pool {
 
     /// Implements [`crate::Client::fetch_configuration`].
     pub async fn fetch_configuration(&self) -> Result<Configuration, Error> {
+        let started_at = Instant::now();
         if self.update_from_all().await {
             *self.verifier.synchronized_at.lock().await = Some(Instant::now());
         } else {
-            self.read_from_several(|endpoint| self.update_configuration(endpoint))
-                .await?;
+            let remaining_time = self.read_timeout.saturating_sub(started_at.elapsed());
+            let read = self.read_from_several(|endpoint| self.update_configuration(endpoint));
+            (timeout(remaining_time, read).await).map_err(|_| Error::Unavailable {
+                last_failure: self.describe_last_failure(started_at),
+            })??;
         }
         let known_number = self.verifier.get_configuration().get_number();
         if self.verifier.is_outdated() {

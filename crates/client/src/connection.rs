@@ -3,6 +3,7 @@
 mod dialer;
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::config::describe_validator;
 use crate::error::RequestError;
@@ -37,6 +38,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const MAX_RESPONSE_BYTES: usize = delmora_types::size_limits::MAX_FRAME_BYTES;
 /// A timeout runs in steps, so that a pause of this process uses up one step and does not count as the validator's failure.
 const TIMEOUT_STEP_COUNT: u32 = 4;
+/// How long a connection with an open request may receive nothing before it is probed.
+const SILENCE_PROBE_DELAY: Duration = Duration::from_millis(500);
 const JSON_CONTENT_TYPE: &str = "application/json";
 
 #[derive(Clone)]
@@ -82,6 +85,8 @@ pub(crate) struct Connection {
     connect_attempts: tokio::sync::Mutex<ConnectAttempts>,
     /// By slot modulo the length.
     proof_request_locks: [tokio::sync::Mutex<()>; 8],
+    /// The completed reads of all its sockets.
+    read_count: Arc<AtomicU64>,
 }
 
 impl Connection {
@@ -123,6 +128,7 @@ impl Connection {
             sender: parking_lot::Mutex::default(),
             connect_attempts: tokio::sync::Mutex::default(),
             proof_request_locks: Default::default(),
+            read_count: Arc::default(),
         })
     }
 
@@ -135,6 +141,22 @@ impl Connection {
     pub async fn lock_proof_request(&self, slot: Slot) -> tokio::sync::MutexGuard<'_, ()> {
         let locks = &self.proof_request_locks;
         locks[slot.0 as usize % locks.len()].lock().await
+    }
+
+    /// Returns once the validator has sent no byte for `timeout` after a probe. A validator that is
+    /// busy with a request answers the probe, and on a slow link earlier bytes arrive.
+    pub async fn wait_for_silence(&self, timeout: Duration) -> RequestError {
+        loop {
+            let read_count = self.read_count.load(Ordering::Relaxed);
+            let is_silent = || self.read_count.load(Ordering::Relaxed) == read_count;
+            sleep(SILENCE_PROBE_DELAY).await;
+            if is_silent()
+                && let Err(error @ RequestError::Timeout(_)) = self.probe_slot(timeout).await
+                && is_silent()
+            {
+                return error;
+            }
+        }
     }
 
     pub async fn get_status(&self) -> Result<Status, RequestError> {
@@ -322,6 +344,7 @@ impl Connection {
     ) -> Result<impl Future<Output = Result<Sender, RequestError>> + use<>, RequestError> {
         let credentials = (self.tls.as_ref().map(TlsClient::reload_credentials)).transpose()?;
         let (host, port, source_ip) = (self.host.clone(), self.port, self.source_ip);
+        let read_count = self.read_count.clone();
         Ok(async move {
             let addresses = (tokio::net::lookup_host((host.as_str(), port)).await)
                 .map_err(RequestError::from_transport)?;
@@ -329,10 +352,10 @@ impl Connection {
                 .map_err(RequestError::from_transport)?;
             let has_short_ack_delay = delmora_tcp::has_short_ack_delay(&stream);
             match credentials {
-                None => start_http2(stream, has_short_ack_delay).await,
+                None => start_http2(stream, has_short_ack_delay, read_count).await,
                 Some(tls) => {
                     let stream = tls.connect_stream(&host, stream).await?;
-                    start_http2(stream, has_short_ack_delay).await
+                    start_http2(stream, has_short_ack_delay, read_count).await
                 }
             }
         })
@@ -342,11 +365,13 @@ impl Connection {
 async fn start_http2(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     has_short_ack_delay: bool,
+    read_count: Arc<AtomicU64>,
 ) -> Result<Sender, RequestError> {
     let failure = Arc::new(OnceLock::new());
     let stream = DiagnosedStream {
         stream,
         failure: failure.clone(),
+        read_count,
     };
     let (requests, connection) = Builder::new(TokioExecutor::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
@@ -168,6 +169,8 @@ fn build_file_error(path: &Path, error: impl std::fmt::Display) -> Error {
 pub(crate) struct DiagnosedStream<S> {
     pub stream: S,
     pub failure: Arc<OnceLock<RequestError>>,
+    /// The number of completed reads.
+    pub read_count: Arc<AtomicU64>,
 }
 
 impl<S: AsyncRead + Unpin> DiagnosedStream<S> {
@@ -192,8 +195,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for DiagnosedStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
-        if let Poll::Ready(Err(error)) = &result {
-            self.failure.get_or_init(|| diagnose_error(error));
+        match &result {
+            Poll::Ready(Ok(())) => _ = self.read_count.fetch_add(1, Ordering::Relaxed),
+            Poll::Ready(Err(error)) => _ = self.failure.get_or_init(|| diagnose_error(error)),
+            Poll::Pending => {}
         }
         result
     }

@@ -68,4 +68,12 @@ mod tests {
         assert_eq!(list_move_times(20_000, 1000), [3, 9, 21]);
         assert_eq!(list_move_times(500, 720), [12, 18]);
     }
+
+    /// KB715. At one slot in 110 ms, a day of the chain takes over ten hours.
+    #[test]
+    #[should_panic = "the paced stream is kept"]
+    fn a_stream_of_history_that_is_paced_is_left() {
+        let move_times = list_move_times(86_400_000, 2270);
+        assert!(!move_times.is_empty(), "the paced stream is kept");
+    }
 }

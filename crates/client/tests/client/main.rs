@@ -11,6 +11,7 @@ mod model;
 mod oversized_responses;
 mod payments;
 mod reads;
+mod slow_reads;
 mod statements;
 mod submissions;
 mod tls;

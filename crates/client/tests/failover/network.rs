@@ -37,6 +37,8 @@ pub enum Behavior {
     Intermittent(u64),
     /// Seals only its oldest transfer in each slot.
     Throttling,
+    /// Seals the first transfer of each request, and answers `pending` for the others with its receipt.
+    SealingFirstOfRequest,
     /// Never seals this transfer.
     Censoring(TransferId),
     /// Gives this answer at once, for one transfer or for all.
@@ -266,6 +268,7 @@ impl Network {
                 Behavior::Honest
                 | Behavior::Lagging(_)
                 | Behavior::Throttling
+                | Behavior::SealingFirstOfRequest
                 | Behavior::LimitingRate(..)
                 | Behavior::StatingWindow(_) => true,
                 Behavior::Intermittent(period) => (self.now_ms / SLOT_MS).is_multiple_of(period),
@@ -321,7 +324,11 @@ impl Network {
         if let Request::Submit(transfers) = &open.request
             && open.arrival_ms == self.now_ms
         {
-            self.unsealed[open.endpoint].extend(transfers);
+            let admitted_count = match self.behaviors[open.endpoint] {
+                Behavior::SealingFirstOfRequest => 1,
+                _ => transfers.len(),
+            };
+            self.unsealed[open.endpoint].extend(transfers.iter().take(admitted_count));
         }
         if open.response.is_none() && open.arrival_ms <= self.now_ms {
             let time_ms = self.now_ms + self.one_way_ms[open.endpoint];
@@ -379,6 +386,9 @@ impl Network {
             Request::Submit(transfers) => {
                 let receipt_slot = slot.min(self.get_slot_at(self.now_ms - self.receipt_delay_ms));
                 let is_ended = wait >= POLL_TIMEOUT
+                    || behavior == Behavior::SealingFirstOfRequest
+                        && (self.applied_slots.get(&transfers[0]))
+                            .is_some_and(|&applied| applied <= receipt_slot)
                     || open.ends_on_impairment && self.impairments[open.endpoint].is_some();
                 let build_answer = |id: &TransferId| match (behavior, self.applied_slots.get(id)) {
                     (Behavior::Answering(answer, only), _)

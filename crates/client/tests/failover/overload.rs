@@ -265,3 +265,26 @@ fn the_estimated_window_costs_under_a_tenth_of_the_throughput() {
         }
     }
 }
+
+/// KB711.
+#[test]
+#[should_panic = "transfers were abandoned"]
+fn a_validator_that_finalizes_one_transfer_of_each_request_is_left() {
+    let mut network = Network::start("aaab", 0);
+    network.behaviors[HOME] = Behavior::SealingFirstOfRequest;
+    (0..1000).for_each(|_| _ = network.submit_transfer());
+    network.drain_transfers();
+    let count = network.abandoned.len();
+    assert_eq!(count, 0, "{count} transfers were abandoned");
+}
+
+/// KB680 and KB682. Each new connection costs validators that are already slow a handshake.
+#[test]
+#[should_panic = "working connections were replaced"]
+fn connections_are_kept_while_all_validators_answer_slowly() {
+    let mut network = Network::start("aaa", 250);
+    network.one_way_ms.fill(1200);
+    network.run_for(30_000);
+    let count: usize = network.disconnect_counts.iter().sum();
+    assert_eq!(count, 0, "{count} working connections were replaced");
+}
