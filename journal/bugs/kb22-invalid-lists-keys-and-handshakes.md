@@ -37,5 +37,6 @@ That covers a truncated neighbor in PEM or DER, a list that was appended to its 
 
 - **Tests.** `a_signed_list_revokes_whatever_else_its_file_holds` and `a_missing_list_of_one_authority_delays_no_revocation_by_another`.
   The case "has two lists" of `an_invalid_file_stops_the_start_and_leaves_the_previous_lists_in_force` required that a client whom the second list revokes is served. That list now names a third client.
+  A model tester then showed that a refused delta list made the correct, complete list count as older. Only a complete list now raises the version: `a_complete_list_applies_after_a_newer_one_that_is_not_complete`.
 - **Cost.** One scan of an invalid file when it changes.
 - **Limit.** A revocation that is only in unreadable bytes is unknown. A start knows only the file, so it accepts an older list.

@@ -110,14 +110,20 @@ impl Revocations {
             .chain(decoded.iter().map(|der| &der[..]))
             .filter(|der| der.first() == Some(&DER_SEQUENCE_TAG));
         let mut merged = self.clone();
-        for (_, parsed) in candidates.flat_map(parse_x509_crl) {
+        for der in candidates {
+            let Ok((rest, parsed)) = parse_x509_crl(der) else {
+                continue;
+            };
             let list = List::new(&parsed);
             if let Some(signer) = find_signer(&parsed, authorities)
                 && let Some(target) = merged.0.get_mut(signer)
                 && self.0[signer].version <= list.version
             {
                 target.revoked_serials.extend(list.revoked_serials);
-                target.version = list.version.max(target.version.clone());
+                // The complete list that corrects the file can be older than a delta list.
+                if check_complete_list(&der[..der.len() - rest.len()]).is_ok() {
+                    target.version = list.version.max(target.version.clone());
+                }
             }
         }
         merged

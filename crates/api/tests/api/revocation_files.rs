@@ -188,3 +188,16 @@ async fn a_missing_list_of_one_authority_delays_no_revocation_by_another() {
     server.wait_until_served(&revoked, false).await;
     assert!(server.is_served(&valid).await);
 }
+
+/// KB22.
+#[tokio::test]
+async fn a_complete_list_applies_after_a_newer_one_that_is_not_complete() {
+    let authority = Authority::new();
+    let revoked = authority.issue_credential(&[]);
+    let server = Server::start(&authority).await;
+    server.install_lists(&[authority.sign_list_at(SystemTime::now() + YEAR, &[], Some("1"))]);
+    server.wait_for_reload_failures(1).await;
+    authority.revoke_credentials(&[&revoked]);
+    server.wait_for_reload_failures(0).await;
+    assert!(!server.is_served(&revoked).await);
+}
