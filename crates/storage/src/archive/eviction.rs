@@ -103,7 +103,7 @@ impl Archive {
     }
 
     /// Returns the bytes of each local segment. The budget bounds their count.
-    fn measure_local_segments(&self) -> Result<BTreeMap<u64, u64>> {
+    pub(super) fn measure_local_segments(&self) -> Result<BTreeMap<u64, u64>> {
         let (directory, mut sizes) = (&self.reader.directory, BTreeMap::new());
         for name in directory.list_files()? {
             let parse_name = |version| self.reader.layout.parse_name(version, &name);

@@ -73,7 +73,37 @@ impl Archive {
             }),
             reader,
         };
+        archive.record_lost_cold_tier()?;
         Ok((archive, chain_state))
+    }
+
+    /// Without a cold store, the evicted segments that have no local file are missing.
+    fn record_lost_cold_tier(&self) -> Result<()> {
+        let (layout, last_cold_slot) = (
+            &self.reader.layout,
+            self.state.lock().catalog.last_cold_slot,
+        );
+        if self.reader.cold_store.is_some() || last_cold_slot == Slot(0) {
+            return Ok(());
+        }
+        let local_sizes = self.measure_local_segments()?;
+        let catalog = &mut self.state.lock().catalog;
+        let previous_count = catalog.gaps.count_slots();
+        for number in 0..=layout.get_segment_number(last_cold_slot) {
+            if !local_sizes.contains_key(&number) {
+                (catalog.gaps)
+                    .insert_range(layout.get_first_slot(number), layout.get_last_slot(number));
+            }
+        }
+        let slot_count = catalog.gaps.count_slots() - previous_count;
+        if slot_count > 0 {
+            catalog.is_changed = true;
+            tracing::error!(
+                slot_count,
+                "[cold_store] is not set, but blocks were moved to a cold store; restoring them from peers"
+            );
+        }
+        Ok(())
     }
 }
 

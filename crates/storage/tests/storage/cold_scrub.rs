@@ -115,3 +115,25 @@ fn any_object_stops_counting_in_the_step_after_it_becomes_unreadable() {
         "an unreadable object counts as stored"
     );
 }
+
+/// KB810.
+#[test]
+fn a_start_without_the_cold_store_counts_every_evicted_slot_as_missing() {
+    let (mut machine, cold_disk, ledger) = prepare_ledger(400);
+    let last_cold_slot = ledger.get_reader().get_status().last_cold_slot;
+    drop(ledger);
+    machine.cold_disk = None;
+    let mut ledger = machine.open_ledger().unwrap();
+    assert_eq!(
+        list_block_gaps(&ledger.get_reader()),
+        [1..=last_cold_slot.0]
+    );
+    CHAIN.append_through(&mut ledger, 401).unwrap();
+    ledger.sync_archive().unwrap();
+    drop(ledger);
+
+    machine.cold_disk = Some(cold_disk);
+    let ledger = machine.open_ledger().unwrap();
+    ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap();
+    assert_eq!(list_block_gaps(&ledger.get_reader()), []);
+}
