@@ -10,15 +10,15 @@ A model tester saw each once.
 
 | Case | Rule |
 |---|---|
-| A store of an earlier release | Accepted if it has this validator's subdirectory, or nothing was evicted yet |
+| A store of an earlier release, or a new `url` | Accepted if it has this validator's subdirectory, or nothing was evicted yet |
 | The same directory, emptied | Accepted by its inode number and birth time, so lost objects are still restored without an operator |
-| A new volume at the same path | It equals an unmounted one in every input, so an operator creates an empty `store-id` |
-| A new `url`, or an empty `data_dir` | Nothing is known of it, so it is accepted |
+| A new volume, or a backup from before one | It equals an unmounted one in every input, so an operator creates an empty `store-id` |
+| An empty `data_dir` | Nothing is known of it, so it is accepted. Until it has received data, it gives way to a directory that has some: a model tester showed that the first version refused a volume which was mounted 3 s after a lost disk's start |
 | A bucket | Not checked: no mount hides its objects, and a missing bucket is an error already |
 
 The subdirectory alone was rejected as the marker, since one start without the volume would leave it in the mount point for ever.
 
-- **Tests.** `an_empty_mount_point_receives_nothing`, `another_directory_is_refused_before_the_first_eviction_until_an_operator_accepts_it` and `an_emptied_directory_is_restored_without_an_operator`.
+- **Tests.** `an_empty_mount_point_receives_nothing`, `another_directory_is_refused_before_the_first_eviction_until_an_operator_accepts_it`, `a_new_url_is_refused_until_it_has_the_evicted_objects`, `a_volume_with_objects_is_accepted_after_a_first_start_without_it` and `an_emptied_directory_is_restored_without_an_operator`.
 - **Cost.** One small read in each check of the directory, and one step after the loss of a cold volume.
 
 ## The record

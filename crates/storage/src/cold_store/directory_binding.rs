@@ -26,6 +26,17 @@ struct StoreRecord {
     /// They identify the directory at `path` if it has been emptied.
     inode: u64,
     birth_time: Option<SystemTime>,
+    /// Until then the directory may itself be the mount point, and gives way to one that has data.
+    has_data: bool,
+}
+
+/// Returns whether `objects` holds a file whose local copy may be gone.
+fn has_evicted_file(objects: &Directory) -> bool {
+    let entries = fs::read_dir(objects.get_path()).into_iter().flatten();
+    (entries.flatten()).any(|entry| {
+        (entry.path().extension())
+            .is_some_and(|extension| extension == "segment" || extension == "history")
+    })
 }
 
 /// What a data directory knows of its cold store.
@@ -64,15 +75,15 @@ impl DirectoryBinding {
             Some(record) => {
                 (marker.as_ref()).is_some_and(|id| id.is_empty() || *id == record.id)
                     || (record.inode, record.birth_time) == (inode, birth_time)
+                    || (!record.has_data && has_evicted_file(objects))
             }
-            // An earlier release has left no record and no marker.
-            None if self.record.is_none() && self.has_evicted => objects.get_path().exists(),
-            None => true,
+            // The store was moved, or an earlier release has left no record and no marker.
+            None => !self.has_evicted || objects.get_path().exists(),
         };
         if !is_accepted {
             let advice = format!(
-                "it is not the directory that holds this validator's objects; mount its volume, \
-                 or, if those are lost, create or empty the file {}",
+                "it is not the directory that this validator has used; mount its volume, \
+                 or, if this one replaces it, create or empty the file {}",
                 marker_path.display()
             );
             return Err(io::Error::other(advice)).with_path(path);
@@ -92,6 +103,7 @@ impl DirectoryBinding {
             id,
             inode,
             birth_time,
+            has_data: known.is_some_and(|record| record.has_data) || has_evicted_file(objects),
         };
         if self.record.as_ref() != Some(&record) || !self.is_saved {
             // Only an eviction frees a full disk, so a failure delays none.

@@ -213,6 +213,49 @@ fn another_directory_is_refused_before_the_first_eviction_until_an_operator_acce
     fixture.check_reader(&ledger.get_reader());
 }
 
+/// KB608.
+#[test]
+fn a_new_url_is_refused_until_it_has_the_evicted_objects() {
+    let mut fixture = Fixture::new();
+    let mut config = build_directory_config(&fixture, 0);
+    drop(open_evicted_ledger(&mut fixture, &config, 1));
+    let new_path = fixture.directory.path().join("new");
+    fs::create_dir(&new_path).unwrap();
+    config.url = Url::from_file_path(&new_path).unwrap();
+    let mut ledger = fixture.open_ledger(Some(config));
+    fixture.extend_ledger(&mut ledger, 256, 1);
+    assert_store_is_refused(&fixture, &ledger, 257);
+
+    fs::rename(fixture.get_cold_path(), new_path).unwrap();
+    wait_until(|| !fixture.get_segment_path(257).exists());
+    fixture.check_reader(&ledger.get_reader());
+}
+
+/// KB608. Nothing tells an empty data directory that its first directory is the mount point.
+#[test]
+fn a_volume_with_objects_is_accepted_after_a_first_start_without_it() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    drop(open_evicted_ledger(&mut fixture, &config, 1));
+    fs::remove_dir_all(fixture.get_data_path()).unwrap();
+    let volume_path = unmount_store(&fixture);
+    let mut ledger = fixture.open_ledger(Some(config.clone()));
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+    drop(ledger);
+    let hidden_path = fixture.directory.path().join("hidden");
+    fs::rename(fixture.get_cold_path(), &hidden_path).unwrap();
+    fs::rename(&volume_path, fixture.get_cold_path()).unwrap();
+    ledger = fixture.open_ledger(Some(config.clone()));
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+    drop(ledger);
+
+    fs::rename(fixture.get_cold_path(), volume_path).unwrap();
+    fs::rename(hidden_path, fixture.get_cold_path()).unwrap();
+    ledger = fixture.open_ledger(Some(config));
+    fixture.extend_ledger(&mut ledger, 1, 1);
+    assert_store_is_refused(&fixture, &ledger, 1);
+}
+
 #[test]
 fn an_emptied_directory_is_restored_without_an_operator() {
     let mut fixture = Fixture::new();
