@@ -55,7 +55,7 @@ build_image() {
     install -D -m 755 "$file" "$root$file"
   done
   install -d "$root"/{etc/delmora,var/lib/delmora,run/delmora,proc}
-  install -d -m 1777 "$root/tmp"
+  install -d -m 1777 "$root"/{tmp,var/tmp}
   umoci init --layout "$layout"
   umoci new --image "$image"
   tar --create --owner=0 --group=0 --numeric-owner --sort=name -C "$root" . >"$root.tar"
