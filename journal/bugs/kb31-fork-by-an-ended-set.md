@@ -74,9 +74,11 @@ A model tester forked the chain with young snapshots of a whole set and a boot. 
 | The banks' receipts | They arrive after the second chain is finalized |
 
 The watermark is stored only after its fsync, so a power loss never looks like a rollback. It is signed, so that write access to the store cannot raise a signing floor. It confirms nothing: an old or missing object changes no rule.
+The first version read it once, and then overwrote it. A model tester forked the chain with volumes that were mounted 2 s late. The read now repeats every second, a late answer counts like a late peer's, and no write precedes it.
+Waiting for the store without a limit was rejected: a power loss of a site often takes its store down too, and would then halt payments until that is back. `/readyz` warns while the watermark cannot be stored.
 A set halts instead of forking once more than `f` of its validators have detected their snapshots.
 
-- **Tests.** `cold_stores_expose_snapshots_of_a_whole_set_and_delay_no_common_reboot` and `a_watermark_of_another_key_in_the_cold_store_is_ignored`.
+- **Tests.** `cold_stores_expose_snapshots_of_a_whole_set_and_delay_no_common_reboot`, `a_cold_store_that_is_mounted_after_the_start_exposes_a_snapshot` and `a_watermark_of_another_key_in_the_cold_store_is_ignored`.
 - **Cost.** 8,640 small writes a day for each validator. A hung store delays the first start after a boot by 5 s.
-- **What remains.** The fork, for snapshots under an hour old after a boot, if at most `f` validators have a cold store that answers within 5 s, was not restored with them, and was written after the snapshot.
+- **What remains.** The fork, for snapshots under an hour old after a boot, if at most `f` validators have a cold store that answers before they sign, was not restored with them, and was written after the snapshot.
   `snapshots_of_a_whole_set_are_detected_after_a_boot_without_cold_stores` is expected to fail.

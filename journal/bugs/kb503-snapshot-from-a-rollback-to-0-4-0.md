@@ -13,3 +13,4 @@
 
 - **Test.** `in_protocol_version_3_a_runtime_record_replaces_no_silent_peer`.
 - **Cost.** In version 3, a restart that leaves at most `f` validators signing, while one is silent, needs that one or `resume`, as a reboot does. A rolling restart needs nothing.
+  A model tester confirmed that halt, and proposed a short gap or a setting. The first is no evidence, and the second outlives its truth at the rollback.

@@ -27,7 +27,7 @@ use crate::state::{CoreSnapshot, SharedState};
 use crate::thread_load::LoadSampler;
 use crate::wal::WalWriter;
 use crate::watchdog::TaskTimer;
-use crate::witnesses::WitnessWriter;
+use crate::witnesses::Witnesses;
 
 /// Timers and output get a turn after this many commands.
 const MAX_COMMANDS_PER_TURN: usize = 64;
@@ -38,7 +38,7 @@ const MAX_WAIT_MS: u64 = 1_000;
 /// The destinations of the core's output.
 pub(crate) struct Sinks {
     pub runtime_records: RuntimeRecordFiles,
-    pub witnesses: WitnessWriter,
+    pub witnesses: Witnesses,
     pub network: delmora_network::Handle,
     pub wal: WalWriter,
     pub jobs: JobPool,
@@ -356,6 +356,9 @@ impl ConsensusLoop {
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
         self.sinks.runtime_records.restore_deleted_files();
         self.state.core_activity.lock().record_run(Instant::now());
+        if let Some(position) = self.sinks.witnesses.poll_stored_position() {
+            self.replica.handle_witnessed_position(position);
+        }
         let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
         self.replica.handle_input(now, report);
         let report = Input::DiskFailureReported(is_disk_failing(&self.state));

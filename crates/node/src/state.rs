@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -86,6 +87,8 @@ pub(crate) struct SharedState {
     pub config_file: PathBuf,
     pub core: Mutex<CoreSnapshot>,
     pub core_activity: Mutex<CoreActivity>,
+    /// See [`crate::witnesses::Witnesses::is_failing`].
+    pub is_watermark_failing: OnceLock<Arc<AtomicBool>>,
     /// The peers whose consensus lane is up.
     pub connections: Mutex<BTreeSet<ValidatorIndex>>,
     pub membership: Mutex<Membership>,
@@ -120,6 +123,7 @@ impl SharedState {
             config_file,
             core: Mutex::default(),
             core_activity: Mutex::default(),
+            is_watermark_failing: OnceLock::new(),
             reply_credits: ReplyCredits::default(),
             connections: Mutex::default(),
             membership: Mutex::new(membership),

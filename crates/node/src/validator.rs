@@ -32,7 +32,7 @@ use crate::scheduler::{CoreTask, create_scheduler};
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::{Threads, get_api_thread_count, get_core_count};
 use crate::wal::WalWriter;
-use crate::witnesses::{KeyMarker, WitnessWriter, read_stored_position};
+use crate::witnesses::{KeyMarker, Witnesses};
 use crate::{Config, Error};
 
 /// `delmora init` vouches for a validator of the genesis until this long after the genesis time.
@@ -83,12 +83,16 @@ impl Validator {
         };
         let ledger = Ledger::open(&directory, &genesis, options.clone())?;
         let chain_state = ledger.get_reader().get_state();
-        let cold_store = ledger.get_reader().get_cold_store();
         setup.config.is_record_outdated = may_have_signed_beyond_record(&setup, &chain_state);
-        if let Some(store) =
-            (cold_store.clone()).filter(|_| runtime_records.find_signing_record().is_none())
-        {
-            setup.config.witnessed_position = read_stored_position(&setup, store)?;
+        let mut threads = Threads::default();
+        let witnesses = Witnesses::start(
+            &mut threads,
+            &setup,
+            KeyMarker::new(&setup, &config.key_file),
+            ledger.get_reader().get_cold_store(),
+        )?;
+        if runtime_records.find_signing_record().is_none() {
+            setup.config.witnessed_position = witnesses.wait_for_stored_position();
         }
         let max_block_bytes = chain_state
             .get_configuration()
@@ -131,8 +135,6 @@ impl Validator {
         ));
         *state.core.lock() = CoreSnapshot::new(&replica, start_time);
 
-        let mut threads = Threads::default();
-
         let handle_events = start_ingress(&mut threads, &setup, &state, &inbox)?;
         let (handler, consensus_thread) = create_scheduler(&inbox, handle_events);
         let network = Network::start(
@@ -143,6 +145,7 @@ impl Validator {
             handler,
         )?;
 
+        (state.is_watermark_failing).get_or_init(|| witnesses.is_failing.clone());
         state.network.get_or_init(|| network.get_handle());
         let backend = Arc::new(RuntimeBackend {
             state: Arc::clone(&state),
@@ -162,12 +165,7 @@ impl Validator {
 
         let sinks = Sinks {
             runtime_records,
-            witnesses: WitnessWriter::start(
-                &mut threads,
-                &setup,
-                KeyMarker::new(&setup, &config.key_file),
-                cold_store,
-            )?,
+            witnesses,
             network: network.get_handle(),
             wal: WalWriter::start(
                 &mut threads,

@@ -1,11 +1,12 @@
 //! Evidence of signatures that outlives both the data directory and a boot (R6.2): a recent
 //! watermark in the cold store, and a marker beside the key file. Neither confirms a WAL.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
-use std::{fs, thread};
 
 use delmora_core::Setup;
 use delmora_core::message::{Position, Watermark};
@@ -19,6 +20,7 @@ const WATERMARK_OBJECT: &str = "v1.watermark";
 const MAX_WATERMARK_BYTES: usize = 256;
 /// A rollback by less than this can go unnoticed.
 const WRITE_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An outage of the cold store delays the first start after a boot by at most this.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -55,77 +57,106 @@ impl KeyMarker {
     }
 }
 
-/// Returns the position that this key last stored in `store`, or the lowest one.
-pub(crate) fn read_stored_position(setup: &Setup, store: ColdStore) -> Result<Position, Error> {
-    let (sender, receiver) = mpsc::channel();
-    let read_object =
-        move || _ = sender.send(store.read_range(WATERMARK_OBJECT, 0, MAX_WATERMARK_BYTES));
-    (thread::Builder::new().spawn(read_object)).map_err(Error::for_resource("a thread"))?;
-    let Ok(Ok(bytes)) = receiver.recv_timeout(READ_TIMEOUT) else {
-        tracing::warn!(
-            "cannot read the watermark in the cold store, which could expose a restored snapshot"
-        );
-        return Ok(Position::default());
-    };
-    // Whoever can write to the store could otherwise raise the signing floor without a limit.
-    let is_signed = |watermark: &Watermark| {
-        let message = (watermark.position).build_message(&setup.genesis.get_network_id());
-        (setup.secret_key.get_public_key()).verify_signature(&message, &watermark.signature)
-    };
-    let watermark = borsh::from_slice(&bytes).ok().filter(is_signed);
-    Ok(watermark.map_or_else(Position::default, |watermark| watermark.position))
+/// The watermark of this key in its cold store.
+struct StoredWatermark {
+    store: ColdStore,
+    setup: Setup,
+    /// `None` until a read succeeds. No write precedes that, since it would destroy the evidence.
+    position: Option<Position>,
+    is_failing: Arc<AtomicBool>,
 }
 
-/// The consensus thread's handle. Dropping it stops the thread.
-pub(crate) struct WitnessWriter {
+impl StoredWatermark {
+    /// Returns the lowest position if the object is missing or invalid.
+    fn read_position(&self) -> delmora_storage::Result<Position> {
+        let bytes = self
+            .store
+            .read_range(WATERMARK_OBJECT, 0, MAX_WATERMARK_BYTES)?;
+        // Whoever can write to the store could otherwise raise the signing floor without a limit.
+        let is_signed = |watermark: &Watermark| {
+            let message = (watermark.position).build_message(&self.setup.genesis.get_network_id());
+            (self.setup.secret_key.get_public_key())
+                .verify_signature(&message, &watermark.signature)
+        };
+        let watermark = borsh::from_slice(&bytes).ok().filter(is_signed);
+        Ok(watermark.map_or_else(Position::default, |watermark| watermark.position))
+    }
+
+    fn write_position(&self, position: Position) -> delmora_storage::Result<()> {
+        let message = position.build_message(&self.setup.genesis.get_network_id());
+        let signature = self.setup.signer.sign(&message);
+        let bytes = borsh::to_vec(&Watermark {
+            position,
+            signature,
+        });
+        (self.store).write_small_object(WATERMARK_OBJECT, bytes.expect("a watermark is encodable"))
+    }
+
+    /// Sends the stored position to `found` once, and afterwards raises it to `latest`.
+    fn run_step(&mut self, latest: Position, found: &Sender<Position>) {
+        let result = match self.position {
+            None => self
+                .read_position()
+                .inspect(|position| _ = found.send(*position)),
+            Some(stored) if latest > stored => self.write_position(latest).map(|()| latest),
+            Some(stored) => Ok(stored),
+        };
+        match (&result, self.is_failing.swap(result.is_err(), Relaxed)) {
+            (Ok(position), _) => self.position = Some(*position),
+            (Err(error), false) => {
+                tracing::warn!(%error, "cannot access the watermark in the cold store, which exposes restored snapshots")
+            }
+            (Err(_), true) => {}
+        }
+    }
+}
+
+/// The handle of the thread that reads and writes the witnesses. Dropping it stops the thread.
+pub(crate) struct Witnesses {
     /// It may come from a WAL record whose fsync the previous process did not complete.
     first_position: Option<Position>,
     latest: Arc<Mutex<Position>>,
     /// Carries one message, after the first signature.
     signal: Sender<()>,
+    /// Carries the position that the cold store had at the start.
+    found: Receiver<Position>,
+    /// The last read or write of the watermark has failed.
+    pub is_failing: Arc<AtomicBool>,
 }
 
-impl WitnessWriter {
+impl Witnesses {
     pub fn start(
         threads: &mut Threads,
         setup: &Setup,
         marker: KeyMarker,
         store: Option<ColdStore>,
     ) -> Result<Self, Error> {
-        let ((signal, receiver), latest) = (mpsc::channel(), Arc::<Mutex<Position>>::default());
-        let (signer, network_id) = (setup.signer.clone(), setup.genesis.get_network_id());
-        let shared_position = latest.clone();
-        threads.spawn_thread("witnesses", move || {
-            let Some(store) = receiver
-                .recv()
-                .ok()
-                .inspect(|()| marker.write_file())
-                .and(store)
-            else {
-                return;
+        let ((signal, signals), (found_sender, found)) = (mpsc::channel(), mpsc::channel());
+        let latest = Arc::<Mutex<Position>>::default();
+        let (shared_position, is_failing) = (latest.clone(), Arc::<AtomicBool>::default());
+        let mut stored = store.map(|store| {
+            let watermark = StoredWatermark {
+                store,
+                setup: setup.clone(),
+                position: None,
+                is_failing: is_failing.clone(),
             };
-            let (mut stored, mut is_failing) = (Position::default(), false);
+            (watermark, found_sender)
+        });
+        threads.spawn_thread("witnesses", move || {
             loop {
-                let position = *shared_position.lock();
-                if position != stored {
-                    let signature = signer.sign(&position.build_message(&network_id));
-                    let bytes = borsh::to_vec(&Watermark {
-                        position,
-                        signature,
-                    });
-                    match store.write_small_object(
-                        WATERMARK_OBJECT,
-                        bytes.expect("a watermark is encodable"),
-                    ) {
-                        Ok(()) => (stored, is_failing) = (position, false),
-                        Err(error) if !std::mem::replace(&mut is_failing, true) => {
-                            tracing::warn!(%error, "cannot store the watermark in the cold store");
-                        }
-                        Err(_) => {}
+                let mut timeout = WRITE_INTERVAL;
+                if let Some((watermark, found)) = &mut stored {
+                    let position = *shared_position.lock();
+                    watermark.run_step(position, found);
+                    if watermark.is_failing.load(Relaxed) {
+                        timeout = RETRY_INTERVAL;
                     }
                 }
-                if receiver.recv_timeout(WRITE_INTERVAL) != Err(RecvTimeoutError::Timeout) {
-                    return;
+                match signals.recv_timeout(timeout) {
+                    Ok(()) => marker.write_file(),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return,
                 }
             }
         })?;
@@ -133,7 +164,19 @@ impl WitnessWriter {
             first_position: None,
             latest,
             signal,
+            found,
+            is_failing,
         })
+    }
+
+    /// Returns the position in the cold store, or the lowest one without a timely answer.
+    pub fn wait_for_stored_position(&self) -> Position {
+        self.found.recv_timeout(READ_TIMEOUT).unwrap_or_default()
+    }
+
+    /// Returns that position once, unless [`Self::wait_for_stored_position`] has.
+    pub fn poll_stored_position(&self) -> Option<Position> {
+        self.found.try_recv().ok()
     }
 
     /// Takes the position of each runtime record. Only a durable one is stored, so that a power

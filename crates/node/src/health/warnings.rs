@@ -3,6 +3,8 @@
 //! They leave `/readyz` at 200, because one cause, such as a shared cold store, would otherwise
 //! remove every validator from its load balancer at once.
 
+use std::sync::atomic::Ordering;
+
 use delmora_core::Report;
 use delmora_network::PeerCounters;
 use delmora_storage::{ColdStoreStatus, get_async_read_error};
@@ -104,6 +106,9 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         (non_voters.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
         (report.count_holders() < configuration.get_quorum()).then(|| describe_holders(&report)),
         describe_clock_step(&report, &state.config_file),
+        (state.is_watermark_failing.get())
+            .is_some_and(|is_failing| is_failing.load(Ordering::Relaxed))
+            .then(|| "watermark not stored: the cold store cannot expose a restored snapshot; the log has the error".to_owned()),
         describe_validators("banned", &banned),
         describe_validators("duplicate key", &duplicate_key),
         (report.missing_proof_count > 0).then(|| {

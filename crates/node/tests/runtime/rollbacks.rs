@@ -166,6 +166,39 @@ async fn cold_stores_expose_snapshots_of_a_whole_set_and_delay_no_common_reboot(
     );
 }
 
+/// KB31. Validator 0 starts alone, so no peer exposes its snapshot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cold_store_that_is_mounted_after_the_start_exposes_a_snapshot() {
+    let mut cluster = Cluster::new();
+    add_cold_stores(&mut cluster);
+    start_and_pay(&mut cluster).await;
+    wait_for_watermarks(&cluster, &[]).await;
+    take_snapshots(&mut cluster);
+    let previous = wait_for_watermarks(&cluster, &[]).await;
+    start_and_pay(&mut cluster).await;
+    wait_for_watermarks(&cluster, &previous).await;
+    cluster.stop_validators(0..VALIDATOR_COUNT);
+    cluster.reboot_hosts();
+
+    let [mounted, unmounted] = ["cold", "volume"].map(|name| cluster.directory.path().join(name));
+    fs::rename(&mounted, &unmounted).unwrap();
+    cluster.configs[0].data_dir.set_extension("snapshot");
+    cluster.spawn_validator(0).await;
+    assert!(
+        !cluster
+            .fetch_text(0, "/readyz")
+            .await
+            .contains("signing floor")
+    );
+    cluster
+        .wait_for_text(0, "/v1/status", "watermark not stored")
+        .await;
+    fs::rename(&unmounted, &mounted).unwrap();
+    cluster
+        .wait_for_text(0, "/readyz", "awaiting signing floor")
+        .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_watermark_of_another_key_in_the_cold_store_is_ignored() {
     let mut cluster = Cluster::new();

@@ -38,7 +38,7 @@ pub(crate) struct Rejoin {
     handshake: Handshake,
     /// The WAL certified every slot through this one at the start, so clients may have seen them.
     pub restored_through: Slot,
-    /// The highest position in the runtime record or in the cold store at the start.
+    /// The highest position in the runtime record or in the cold store from before the start.
     recorded_position: Position,
     /// The runtime record or an operator states that the WAL is current, so no silent peer is needed.
     is_wal_confirmed: bool,
@@ -156,6 +156,19 @@ impl Rejoin {
             self.apply_trigger(context, outbox, Trigger::LossDetected);
         } else if is_contradicted {
             self.apply_trigger(context, outbox, Trigger::OverrideContradicted);
+        }
+    }
+
+    /// R6.2: it counts like a watermark that a peer returns.
+    pub fn handle_witnessed_position(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        position: Position,
+    ) {
+        self.recorded_position = self.recorded_position.max(position);
+        if self.guard.is_rollback_proof(position) {
+            self.apply_trigger(context, outbox, Trigger::LossDetected);
         }
     }
 
