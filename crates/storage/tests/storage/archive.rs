@@ -37,6 +37,25 @@ pub fn run_interrupted_commits(disk: MemoryFileSystem, seed: u64) {
     CHAIN.check_reader(&reader);
 }
 
+/// Like [`run_interrupted_commits`], but the second commit replaces no entry of the first, so it has
+/// no other fsync before it overwrites a table.
+pub fn run_interrupted_commit_and_state_sync(disk: MemoryFileSystem, seed: u64) {
+    let machine = Machine::new(disk.clone(), false);
+    let mut ledger = machine.fill_ledger(1);
+    CHAIN.append_through(&mut ledger, 3).unwrap();
+    disk.fail_after_operations(Some(seed % 4));
+    let _ = ledger.sync_archive();
+    disk.fail_after_operations(None);
+    ledger = machine.open_ledger().unwrap();
+    // The permanent log is flushed first.
+    disk.fail_after_operations(Some(seed / 4 % 16));
+    let _ = CHAIN.install_state(&mut ledger, 5);
+    disk.fail_after_operations(None);
+    disk.lose_power();
+    let reader = machine.open_ledger().unwrap().get_reader();
+    assert!(*reader.read_block(Slot(1)).unwrap() == *CHAIN.get_block(1));
+}
+
 /// Kills a process while it fills a gap. What the next one adopts must survive a power loss.
 pub fn run_interrupted_restoration(disk: MemoryFileSystem, seed: u64) {
     let machine = Machine::new(disk.clone(), false);

@@ -11,7 +11,9 @@ use delmora_storage::{
 };
 use delmora_types::{Hash, PublicKey, Slot};
 
-use crate::archive::{run_interrupted_commits, run_interrupted_restoration};
+use crate::archive::{
+    run_interrupted_commit_and_state_sync, run_interrupted_commits, run_interrupted_restoration,
+};
 use crate::ledger_faults::run_ledger_crashes;
 use crate::simulated::Machine;
 use crate::wal::{
@@ -25,7 +27,7 @@ const UNSCANNED_FILES: [&str; 1] = ["file_system/disk.rs"];
 type CrashTest = fn(MemoryFileSystem, u64);
 
 /// Each test with its number of seeds.
-const CRASH_TESTS: [(CrashTest, u64); 11] = [
+const CRASH_TESTS: [(CrashTest, u64); 12] = [
     (run_upload_crash, 20),
     (run_identity_crash, 20),
     (run_index_crash, 20),
@@ -34,6 +36,7 @@ const CRASH_TESTS: [(CrashTest, u64); 11] = [
     (run_wal_kill, 320),
     (run_wal_crashes, 300),
     (run_interrupted_commits, 640),
+    (run_interrupted_commit_and_state_sync, 1_280),
     (run_wal_torn_tails, 2_000),
     (run_interrupted_restoration, 40),
     (run_ledger_crashes, 300),
