@@ -177,3 +177,17 @@ def test_a_form_that_follows_days_later_is_paid_once(tmp_path_factory: pytest.Te
         time.sleep(WINDOW_S)
         bank.send_each(write_transfer(None, "TX-1"))
         assert bank.list_new_amounts() == [100]
+
+
+@pytest.mark.xfail(strict=True, reason="KB506, KB508: the two forms share no claim")
+def test_a_form_with_another_date_and_other_identifiers_is_paid_once(bank: Bank) -> None:
+    bank.send_each(write_transfer(generate_uetr(), "BOTH", date=get_date(-1)), write_transfer(None, "BOTH"))
+    assert bank.list_new_amounts() == [100]
+
+
+@pytest.mark.xfail(strict=True, reason="KB506: a gateway without dated_ids_from claims no UETR")
+def test_a_uetr_that_is_redated_without_a_valid_claim_is_paid_once(network: Network) -> None:
+    bank = Bank(network, [network.gateways[0].url, network.add_gateway(0, dated_ids_from=get_date()).url])
+    uetr = generate_uetr()
+    bank.send_each(write_transfer(uetr, date=get_date(-1)), write_transfer(uetr))
+    assert bank.list_new_amounts() == [100]

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_client::{Error, Finality, Lookup, PaymentStatus, Resolution};
+use delmora_client::{Error, Finality, PaymentStatus, Resolution};
 use delmora_iso20022::{Message, MessageKind, Reason, ReasonCode, Status};
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::clock::get_unix_time_ms;
@@ -146,31 +146,6 @@ impl OpenMessage {
         self.gateway.compare_payments(&message, uses).await
     }
 
-    /// Rejects the transactions that were over the cap, except those that `--retry-refused` has paid since.
-    async fn find_retries(&self, refused: Vec<(usize, TransferKey)>) -> Vec<IdUse> {
-        let keys = Vec::from_iter(refused.iter().map(|(_, key)| *key));
-        let mut lookups = (self.gateway.client.look_up_transfers(&keys).await)
-            .unwrap_or_default()
-            .into_iter();
-        let mut uses = Vec::new();
-        for (index, _) in refused {
-            match lookups.next() {
-                Some(Lookup::Finalized { transfer, finality }) => {
-                    uses.push((index, transfer, *finality))
-                }
-                Some(Lookup::LimitExceeded { .. } | Lookup::Cancelled { .. }) => {
-                    self.set_status(index, report_limit_exceeded())
-                }
-                _ => {
-                    let cause =
-                        "it was over the net debit cap, but the state of its retry is not known";
-                    self.set_status(index, report_pending(cause))
-                }
-            }
-        }
-        uses
-    }
-
     /// Submits each body until it is decided. Returns those that are open at `deadline`.
     async fn submit_bodies(
         &self,
@@ -187,7 +162,7 @@ impl OpenMessage {
                     .iter()
                     .map(|(_, body)| client.submit_body(body, secret_key)),
             );
-            let (mut open, mut refused) = (Vec::new(), Vec::new());
+            let mut open = Vec::new();
             for ((index, body), future) in submissions.into_iter().zip(futures) {
                 let cause = match timeout_at(deadline, future).await {
                     Ok(Ok(Resolution::Conflict(Finality {
@@ -209,7 +184,7 @@ impl OpenMessage {
                             ),
                             Resolution::Cancelled(_) => self.set_status(index, report_cancelled()),
                             Resolution::LimitExceeded(_) => {
-                                refused.push((index, self.gateway.build_key(body.id)))
+                                self.set_status(index, report_limit_exceeded())
                             }
                             Resolution::Expired { .. } => self.set_status(index, report_expired()),
                         }
@@ -230,9 +205,6 @@ impl OpenMessage {
                 }
             }
             submissions = open;
-            if !refused.is_empty() {
-                uses.extend(Box::pin(self.find_retries(refused)).await);
-            }
             if !uses.is_empty() {
                 Box::pin(self.compare_uses(std::mem::take(&mut uses))).await;
             }

@@ -66,7 +66,8 @@ fn format_value(text: &str, value_type: &ValueType) -> Option<String> {
     })
 }
 
-/// Returns the attributes by their namespaces instead of their prefixes, in order.
+/// Returns the attributes by their namespaces instead of their prefixes, in order. It omits `xsi:nil` and
+/// `xsi:type`, which the details that release 0.5.0 wrote lack.
 fn list_attributes(element: &Element) -> Vec<(std::borrow::Cow<'static, str>, String)> {
     let expand_name = |name: &str| match name.split_once(':') {
         None => Some(name.to_owned()),

@@ -80,3 +80,10 @@ fn kb553_mixed_content_is_accepted() {
         None
     );
 }
+
+#[test]
+#[should_panic = "expected one of"]
+fn kb553_version_12_of_a_return_is_accepted() {
+    let xml = include_str!("samples/pacs.004.xml").replace("004.001.10", "004.001.12");
+    Message::parse_bytes(xml.as_bytes()).unwrap();
+}
