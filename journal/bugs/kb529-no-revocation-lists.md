@@ -8,4 +8,4 @@ Known from the manual of 0.5.0.
 
 **Cost.** An expired authority in `ca_file` no longer admits clients, and each connection has a full handshake.
 
-**Unchanged.** Without `tls`, every program on the machine can pay. Requiring it on loopback would stop every installation that follows the manual, and `tls` works there too.
+**Unchanged.** Without `tls`, every program on the machine can pay. Requiring it on loopback would stop every installation that follows the manual, and `tls` works there too. Expected failure: `test_a_local_program_without_credentials_is_refused`.

@@ -125,3 +125,8 @@ def test_a_large_body_is_refused_before_it_is_read(shared_network: Network) -> N
     connection = http.client.HTTPConnection(shared_network.gateways[0].url.removeprefix("http://"), timeout=10)
     connection.request("POST", "/payments", headers={"Content-Length": "32000001"})
     assert connection.getresponse().status == 413
+
+
+@pytest.mark.xfail(strict=True, reason="KB529: without tls, every local program can pay")
+def test_a_local_program_without_credentials_is_refused(shared_network: Network) -> None:
+    assert send_request(f"{shared_network.gateways[0].url}/incoming?after=0&timeout_ms=0")[0] in (401, 403)

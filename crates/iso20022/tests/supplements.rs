@@ -146,3 +146,10 @@ fn a_delivered_namespace_has_no_separator_of_a_parser() {
     );
     assert!(write_content(r#"<a xmlns="urn:%20">|</a>"#).contains(r#"<a xmlns="urn:%20">|"#));
 }
+
+#[test]
+#[should_panic = "KB840"]
+fn a_delivered_namespace_is_a_uri() {
+    let document = decode_content(r#"<a xmlns="no uri"></a>"#, 1).unwrap();
+    assert!(!document.write_portable_xml().contains("no uri"), "KB840");
+}
