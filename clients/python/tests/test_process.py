@@ -144,6 +144,45 @@ def test_an_interrupted_follower_continues_without_a_gap(start_script):
     assert read_output(process) == "True True\n"
 
 
+@pytest.mark.parametrize("call", ["follow_blocks(1, last_slot)", "follow_statement(0, 1, last_slot)"])
+def test_a_follower_survives_a_signal_anywhere_in_the_package(start_script, call):
+    """KB558."""
+    process = start_script(f"""
+        import signal
+
+        def interrupt_package(_number, frame):
+            global interruption_count
+            if frame.f_globals["__name__"].startswith("delmora") and interruption_count < 200:
+                interruption_count += 1
+                raise KeyboardInterrupt
+
+        warnings.filterwarnings("ignore", "coroutine .* was never awaited")
+        # An interruption of a coroutine that is being closed is only reported.
+        sys.unraisablehook = lambda error: error.exc_type is KeyboardInterrupt or sys.__unraisablehook__(error)
+        client, total_count = network.create_client(), 0
+        last_slot = min(20, client.submit_transfers(sign_transfers(1))[0].receipt.header.slot)
+        get_slot = lambda item: item.header.slot if isinstance(item, delmora.Block) else item.last_slot
+        signal.signal(signal.SIGALRM, interrupt_package)
+        for _ in range(10):
+            follower, items, interruption_count = client.{call}, [], 0
+            signal.setitimer(signal.ITIMER_REAL, 0.00005, 0.00005)
+            while True:
+                try:
+                    for item in follower:
+                        items.append(item)
+                    break
+                except KeyboardInterrupt:
+                    pass
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            slots = list(map(get_slot, items))
+            assert slots == sorted(set(slots)) and slots[-1] == last_slot, slots
+            assert not isinstance(items[0], delmora.Block) or len(slots) == last_slot, slots
+            total_count += interruption_count
+        print(total_count > 10)
+    """)
+    assert read_output(process) == "True\n"
+
+
 def test_threads_share_a_client(devnet):
     batches = [[devnet.sign_transfer() for _ in range(50)] for _ in range(32)]
     with devnet.create_client() as client, ThreadPoolExecutor(32) as executor:
@@ -232,6 +271,71 @@ def test_exit_with_open_clients_and_running_calls_is_clean(start_script, silent_
         time.sleep(0.2)
     """
     assert [read_output(process) for process in [start_script(source) for _ in range(8)]] == ["True\n"] * 8
+
+
+SLEEPING_CALLS = {
+    "mapping": """
+        class Keys(dict):
+            def __getitem__(self, member):
+                time.sleep(0.002)
+                return super().__getitem__(member)
+
+        transfer, keys = build_transfer(), Keys(network.secret_keys)
+        call_module = lambda: delmora.sign_transfers(network.genesis, [transfer], keys)
+    """,
+    "collection": """
+        import gc
+
+        class Cycle:
+            def __init__(self):
+                self.cycle = self
+
+            def __del__(self):
+                if threading.current_thread().daemon:
+                    time.sleep(0.002)
+                if not sys.is_finalizing():
+                    Cycle()
+
+        transfers, bodies = sign_transfers(1), []
+        # Only the native call allocates, so it starts each collection.
+        call_module = lambda: bodies.append(transfers[0].decode_body())
+        gc.collect()
+        gc.freeze()
+        Cycle()
+        gc.set_threshold(1, 1, 1)
+    """,
+    "attribute": """
+        class SlowTransfer(delmora.Transfer):
+            def __getattribute__(self, name):
+                time.sleep(0.002)
+                return super().__getattribute__(name)
+
+        transfer = SlowTransfer(debtor_member=0, creditor_member=1, amount_minor=1, currency="EUR")
+        call_module = lambda: network.sign_transfers([transfer])
+    """,
+}
+ABORTS = pytest.mark.xfail(sys.version_info < (3, 14), reason="KB523: a subclass's bytecode", strict=True)
+
+
+@pytest.mark.parametrize("name", ["mapping", "collection", pytest.param("attribute", marks=ABORTS)])
+def test_exit_is_clean_while_a_daemon_thread_runs_user_code_for_a_call(start_script, name):
+    """KB523."""
+    source = """
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.2)
+
+        def keep_calling():
+            while True:
+                call_module()
+
+        # The daemon thread wakes up during finalization.
+        sys.slow_exit = SlowExit()
+        threading.Thread(target=keep_calling, daemon=True).start()
+        time.sleep(0.1)
+    """
+    source = textwrap.dedent(SLEEPING_CALLS[name]) + textwrap.dedent(source)
+    assert [read_output(process) for process in [start_script(source) for _ in range(4)]] == [""] * 4
 
 
 def test_no_bytecode_runs_below_a_native_frame(devnet):

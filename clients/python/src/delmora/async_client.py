@@ -10,6 +10,7 @@ from uuid import UUID
 
 from . import _native
 from ._native import Pkcs11Key, SignedTransfer
+from .daemon_threads import select_keys
 from .errors import UnavailableError
 from .follower import AsyncFollower
 from .genesis import Configuration, Genesis
@@ -85,8 +86,9 @@ class AsyncClient:
         A debtor that has to migrate its ids does so first, if the client has its key.
         """
         transfers = list(transfers)
+        keys = select_keys(self._secret_keys, (transfer.debtor_member for transfer in transfers))
         try:
-            return await self._waiter.run_task(self._client.submit_transfers(transfers, self._secret_keys))
+            return await self._waiter.run_task(self._client.submit_transfers(transfers, keys))
         except UnavailableError as error:
             error.transfers = transfers
             raise
@@ -117,7 +119,9 @@ class AsyncClient:
         Any other transfer gets the result that prevents that. A dated id whose range has ended is replaced by one that
         is derived from it. Repeating the call with the same `transfers` never pays twice.
         """
-        return await self._waiter.run_task(self._client.renew_transfers(list(transfers), expires_at_ms, secret_keys))
+        transfers = list(transfers)
+        keys = select_keys(secret_keys, (transfer.debtor_member for transfer in transfers))
+        return await self._waiter.run_task(self._client.renew_transfers(transfers, expires_at_ms, keys))
 
     async def cancel_transfers(self, debtor_member: int, ids: Iterable[UUID]) -> list[Result]:
         """Make sure that no attempt with one of `ids` takes effect later. The client needs the debtor's key.
@@ -126,14 +130,15 @@ class AsyncClient:
         A gateway pays some UETRs under other ids. So for a member with one, an unused id stays INDETERMINATE
         unless the client's `has_ledger_ids` states that `ids` are those that were signed.
         """
-        return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, list(ids), self._secret_keys))
+        keys = select_keys(self._secret_keys, [debtor_member])
+        return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, list(ids), keys))
 
     async def migrate_member(self, member: int) -> None:
         """Import the ids that `member` used before protocol version 4. The client needs its key.
 
         It continues where any machine has stopped, and returns at once if the member needs no migration.
         """
-        await self._waiter.run_task(self._client.migrate_member(member, self._secret_keys))
+        await self._waiter.run_task(self._client.migrate_member(member, select_keys(self._secret_keys, [member])))
 
     async def write_receipts(self, file: TextIO, proofs: Iterable[Proof]) -> None:
         """Write and flush the receipts, then append their anchors, which keep them valid under later validator sets.

@@ -7,6 +7,7 @@ from uuid import UUID
 
 from . import _native
 from ._native import Pkcs11Key, SignedTransfer
+from .daemon_threads import select_keys
 from .genesis import Genesis
 
 UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
@@ -40,7 +41,9 @@ def sign_transfers(
     genesis: Genesis, transfers: Iterable[Transfer], secret_keys: Mapping[int, bytes | Pkcs11Key]
 ) -> list[SignedTransfer]:
     """Like `Transfer.sign` for each transfer, with one signature for up to 128 transfers of a debtor."""
-    return _native.sign_transfers(genesis, list(transfers), secret_keys)
+    transfers = list(transfers)
+    keys = select_keys(secret_keys, (transfer.debtor_member for transfer in transfers))
+    return _native.sign_transfers(genesis, transfers, keys)
 
 
 def convert_date(value_date: date | datetime) -> int:
