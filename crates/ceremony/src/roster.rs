@@ -110,6 +110,11 @@ impl Roster {
         self.protocol_version
     }
 
+    /// Returns the parameters of the genesis, which no signature in the roster covers.
+    pub fn get_genesis_parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
     /// Fails for an earlier format, whose ceremony can only be finished once all have confirmed it.
     pub(crate) fn check_signable(&self) -> Result<()> {
         match self.version {

@@ -25,7 +25,9 @@ use tokio::time::{Instant, sleep};
 
 use self::admissions::Admissions;
 pub use self::effect::Activation;
-use self::effect::{find_activations, is_proved, is_reflected, iter_configurations};
+use self::effect::{
+    describe_missing_effect, find_activations, is_proved, is_reflected, iter_configurations,
+};
 use self::proved_status::POLL_INTERVAL;
 use self::statuses::{fetch_confirmed_status, fetch_current_statuses, fetch_statuses, find_median};
 use crate::connection::apply_timeout;
@@ -192,9 +194,10 @@ impl Client {
                     None if is_stated && statuses.iter().all(|(_, status)| is_settled(status)) => {
                         refused_count += 1;
                         if refused_count >= self.count_required_polls(statuses.len()) {
-                            return Err(Error::RecordRefused(format!(
-                                "configuration {latest_number} does not have its effect: another change took its number, or a later one replaced it"
-                            )));
+                            let configuration = self.get_configuration();
+                            let reason =
+                                describe_missing_effect(&configuration, &change.operations);
+                            return Err(Error::RecordRefused(reason));
                         }
                     }
                     _ => refused_count = 0,

@@ -8,7 +8,7 @@ use delmora_ceremony::{
     CeremonyKey, Exchange, Roster, confirm_genesis, create_dealing, create_roster, finish_ceremony,
 };
 use delmora_types::settlement::{InitialCap, InitialSettlement};
-use delmora_types::{Parameters, PublicKey, print_line};
+use delmora_types::{Parameters, PublicKey, print_diagnostic, print_line};
 
 pub const DEFAULT_KEY_FILE: &str = "ceremony-key.json";
 /// A shorter window would expire transfers during an ordinary failover.
@@ -80,11 +80,22 @@ struct KeyArgument {
     key_file: PathBuf,
 }
 
-fn print_roster(roster: &Roster) {
+/// The coordinator or the channel can change `parameters`, so everyone checks them.
+fn print_parameters(parameters: &Parameters) -> anyhow::Result<()> {
+    let settlement = parameters.settlement.as_ref();
+    let agent = settlement.and_then(|settlement| settlement.terms.agent_public_key);
+    let agent = agent.map_or("none".into(), |key| key.to_string());
+    print_diagnostic!("settlement_agent {agent}");
+    print_diagnostic!("parameters {}", serde_json::to_string(parameters)?);
+    Ok(())
+}
+
+fn print_roster(roster: &Roster) -> anyhow::Result<()> {
     print_line!("roster_id {}", roster.get_id());
     print_line!("validators {}", roster.validator_count());
     print_line!("members {}", roster.member_count());
     print_line!("protocol_version {}", roster.get_protocol_version());
+    print_parameters(roster.get_genesis_parameters())
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -115,7 +126,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 backup_views,
                 deduplication_window_ms: Some(deduplication_window_ms),
             };
-            print_roster(&create_roster(&exchange, parameters)?);
+            print_roster(&create_roster(&exchange, parameters)?)?;
         }
         Step::Deal(argument) => {
             let (key, roster) = (
@@ -123,7 +134,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 exchange.load_roster()?,
             );
             let index = create_dealing(&exchange, &roster, &key)?;
-            print_roster(&roster);
+            print_roster(&roster)?;
             print_line!("validator_index {index}");
         }
         Step::Confirm(argument) => {
@@ -139,6 +150,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .then(|| CeremonyKey::load(&key.key_file))
                 .transpose()?;
             let genesis = finish_ceremony(&exchange, key.as_ref(), &output_dir)?;
+            print_parameters(genesis.get_parameters())?;
             print_line!("network_id {}", genesis.get_network_id());
         }
     }

@@ -249,6 +249,15 @@ pub fn describe_change(proposal: &Proposal, baseline: &Baseline) -> String {
             "The new set{} replaces any set that is approved and still lacks its coin key.",
             baseline.describe_present(|configuration| describe_new_set(change, configuration))
         ));
+        if change.operations.iter().any(|operation| {
+            !operation.changes_validator_set()
+                && !matches!(
+                    operation,
+                    Operation::RequireFaultMargin { .. } | Operation::CancelValidatorChange
+                )
+        }) {
+            lines.push("The other operations do not wait for it, and stay in force if it is cancelled or replaced.".into());
+        }
     }
     lines.push(describe_expiry(change.expires_at_ms));
     lines.push(format!("change_hash {}", proposal.compute_hash()));

@@ -197,12 +197,66 @@ pub(super) fn find_activations(
         .collect()
 }
 
+/// Explains why `configuration` does not have the effect of `operations`, and names those that it has: only
+/// a validator set waits for its key generation, and can be cancelled or replaced alone.
+pub(super) fn describe_missing_effect(
+    configuration: &Configuration,
+    operations: &[Operation],
+) -> String {
+    let number = configuration.get_number();
+    let is_other = |operation: &Operation| {
+        !operation.changes_validator_set()
+            && !matches!(
+                operation,
+                Operation::CancelValidatorChange | Operation::RequireFaultMargin { .. }
+            )
+    };
+    let other_operations = Vec::from_iter(
+        operations
+            .iter()
+            .filter(|operation| is_other(operation))
+            .cloned(),
+    );
+    let has_other_effect = !other_operations.is_empty()
+        && find_activations([configuration.clone()].into_iter(), &other_operations).is_some();
+    if !has_other_effect {
+        return format!(
+            "configuration {number} does not have its effect: another change took its number, or a later one replaced it"
+        );
+    }
+    let numbers = (operations.iter().zip(1..)).filter(|(operation, _)| is_other(operation));
+    format!(
+        "only a part of the change is in force in configuration {number}: its operations {:?} are, but its validator set was cancelled or replaced. Propose that set again without them",
+        Vec::from_iter(numbers.map(|(_, number)| number))
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use delmora_types::dealer::deal_network;
     use delmora_types::{MemberInfo, Parameters};
 
     use super::*;
+
+    /// KB869.
+    #[test]
+    fn a_change_without_its_validator_set_is_reported_as_partly_in_force() {
+        let network = deal_network(1, Parameters::new(0), &[("eu", "host:1")], 2).unwrap();
+        let MemberInfo { public_key, .. } = network.genesis.get_members()[1];
+        let index = network.genesis.get_validators()[0].index;
+        for (id, expected) in [
+            (1, "its operations [2] are"),
+            (7, "does not have its effect"),
+        ] {
+            let id = delmora_types::MemberId(id);
+            let operations = [
+                Operation::RemoveValidator { index },
+                Operation::AddMember { id, public_key },
+            ];
+            let reason = describe_missing_effect(&network.genesis, &operations);
+            assert!(reason.contains(expected), "{reason}");
+        }
+    }
 
     /// KB691.
     #[test]

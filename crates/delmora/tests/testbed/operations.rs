@@ -69,6 +69,12 @@ impl Network {
         assert_fails_with(&bank, observe, "validators [0, 1, 2, 3]");
         let mut outputs = run_at_operators("genesis confirm");
         outputs.extend(run_at_operators("genesis finish"));
+        // KB870.
+        let stderr = String::from_utf8(run_with_status(&bank, observe, true).stderr).unwrap();
+        assert!(
+            stderr.contains("settlement_agent none\n") && stderr.contains("\"window\":16"),
+            "{stderr}"
+        );
         outputs.push(run_successfully(&bank, observe));
 
         let genesis = Genesis::load(bank.join("genesis.json")).unwrap();
