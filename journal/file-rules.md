@@ -22,3 +22,5 @@ a single row (KB11), a lossy conversion (KB290) and invisible characters (KB401)
 F3 accepts a quoted last value, and its test demands that every prefix is refused or means a subset. Both cannot hold: `"27"` is a complete value, and the first four bytes of `"27"" screen"`.
 We kept the acceptance, except in the id column, where the whole file would then pay that row again. The exception is one byte position of each doubled mark in the last column, the property test excludes exactly those, and the manual states it.
 A shortened account or remittance is not paid twice: the whole file then gives `conflict`, or is refused under its name. An id with a quotation mark in the last column would be.
+
+After release 0.5.0 the exception was removed ([KB11](bugs/kb11-cut-amount-and-future-date.md)).

@@ -24,3 +24,10 @@ The same holds for every cut that leaves an ordinary file: in `amount_minor`, in
 
 **Fixed** by [rule F3](../file-rules.md), which refuses the ambiguous file and replaces the evidence from other rows. That entry states the one remaining cut, inside a doubled quotation mark.
 `a_cut_in_the_amount_of_a_single_row_is_refused` passes, and `every_prefix_of_a_file_is_refused_or_means_a_subset_of_its_payments` checks generated files.
+
+## After release 0.5.0
+
+A model tester paid `Order ` for `Order "A7" of 12 March`, from a file that was cut inside the doubled mark. A quoted account or remittance at the end of a file now needs the final newline, like an unquoted one. Lookups accept it as before.
+The property test has no exception any more.
+
+**Cost.** A complete file that ends so must get that newline. Of 197 variants of three files, as people and spreadsheets save them, only that one changed its result.

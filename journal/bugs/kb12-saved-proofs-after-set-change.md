@@ -60,3 +60,10 @@ The cost is at most one more certificate for each slot and collector; [the measu
 
 **Python.** Both `write_receipts` now take the commands' path, the function through the origin of each receipt ([python-binding.md](../python-binding.md)).
 `test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left` retires the real signers, and is no longer expected to fail. For a decoded receipt the function has no client, and warns.
+
+## After release 0.5.0
+
+`verify --receipts` counts the receipts without a quorum's proof and names the command that completes them, while the set still runs. After its end, the offline check exits with 3, not as for a forgery.
+No mark in the file is needed, since the signatures show it. Test: `a_receipt_is_reported_as_provisional_until_its_file_has_an_anchor`.
+
+The limit itself stays: the proof does not exist yet when the writer is killed. Holding the receipt back would lose it instead. `the_first_receipt_of_a_payment_outlasts_its_validator_set` is expected to fail.

@@ -42,3 +42,14 @@ Tests: `an_absence_without_a_quorum_is_open` replaces `an_expiry_needs_a_recent_
 
 **Limit.** `f + 1` keys of one set can still sign a false outcome for a transfer that a block of their set skipped, for a client that knows no later set and reaches no honest validator. The argument above holds: requiring more would withhold every receipt until a quorum has executed its block.
 Destroy retired keys, and keep `state_directory` or set `trusted_configuration`.
+
+## After release 0.5.0
+
+**Fix** (`old_receipts.rs`). In version 4 a quorum's proof follows a receipt within a round trip, so the argument above now holds only for fresh blocks. A receipt that is over a minute old needs that proof or an anchor, which the client requests from the same validator. Without one the status is open.
+Test: `an_old_receipt_needs_the_proof_of_a_quorum`.
+
+**Cost.** Nothing for a receipt that has a quorum already, and otherwise a request for each slot. To a clock that is over a minute ahead every receipt is old.
+If a halt prevents the quorum's votes, or all validators restart in it, rows of its last slots are open from a minute later until the chain runs.
+
+**Remains.** A block of the last minute, for which the main job would have to wait for the slowest region of a quorum; slots before version 4; and the outcomes in streams of blocks and statements, and in positions.
+`a_recent_receipt_needs_the_proof_of_a_quorum` is expected to fail.

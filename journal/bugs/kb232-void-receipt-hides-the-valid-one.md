@@ -14,3 +14,10 @@ A receipt with another root is not counted, and is an error unless the file has 
 **Cost.** With `--config` the command needs a validator, and one request for each slot. It holds the file's transfers in memory.
 
 **Limit.** A file with only the void receipt has the same bytes before and after the override, so no offline check can refuse it. A Byzantine validator that kept the void slot's proof can also still serve it, to any command: a quorum signed both blocks, which is outside the fault model.
+
+## After release 0.5.0
+
+**The online half is fixed.** `verify --config` and `reconcile --config` take a slot's proof only from `f + 1` listed validators that agree, or all of fewer. One validator could confirm a void file, and also call a valid one void.
+Test: `one_validator_neither_confirms_a_void_slot_nor_voids_a_valid_one`.
+
+**Cost.** Each slot is requested from every listed validator. With too few answers the exit status is 3.

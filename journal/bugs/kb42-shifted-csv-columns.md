@@ -32,3 +32,10 @@ Other rows reveal that exporter only if one has another number of fields, which 
 ## Protocol version 4
 
 **A stated limit,** by the argument above, which no ledger rule changes: both readings are valid CSV. `docs/transfer-files.md` states it, and the expected failure is deleted.
+
+## After release 0.5.0
+
+The rule for a space after the delimiter now covers `;` and `|` too: `another_unquoted_delimiter_and_space_is_refused_in_a_row_without_its_last_field`. It refuses none of 197 variants of three files, as people and spreadsheets save them.
+
+Refusing every row that ends in two unquoted texts was rejected again. All three sample files of that measurement have such rows, as does the manual's example, so it would refuse ordinary files.
+The rest stays open, and its expected failure is restored.

@@ -21,3 +21,17 @@ A clock that is behind accepts a tip that is older by as much.
 A read without an end (`wait_for_current_slot`, `reconcile --compare`, the governance commands) on a machine whose clock is behind, and whose listed validators all lag or hang, can still end at a slot that is older by as much. It names that slot.
 
 No client can exclude this. A chain that halted at that slot and a clock that is right give the same responses. Only a fresh signature of a quorum on a nonce would separate them, which needs a quorum to be reachable for every read.
+
+## After release 0.5.0
+
+The limit above was wrong for validators that do not lie: they know that they lag.
+
+**Fix.** `wait_for_current_slot` also needs one validator that states that it is at the tip, finalizes a further slot or knows of a halt, and then proves its tip. No clock enters that. Otherwise it fails, with exit status 3.
+Other reads no longer stop at the first tip that is stamped in the future. Test: `a_paid_row_is_not_missing_if_the_clock_is_behind_and_validators_lag`.
+
+**Rejected.** Signatures on a nonce, which need a new request and a quorum for each read. Statements of `f + 1` validators: one current validator among lagging ones must suffice.
+
+**Cost.** About six more small requests to each listed validator, during the same wait.
+
+**Remains.** A faulty validator can state that it is current, to a client whose clock is behind, before an honest one does. Such a client cannot tell that from a halt.
+`a_paid_row_is_not_missing_if_the_clock_is_behind_and_a_validator_denies_its_lag` is expected to fail.

@@ -27,3 +27,16 @@ So only refusing one of the two forms excludes the second payment, and both are 
 ## Protocol version 4
 
 **A stated limit,** by the argument above: the ledger sees two ids. In a file with `--batch-id`, the marker now refuses any such conversion. `docs/transfer-files.md` states it, and the expected failure is deleted.
+
+## After release 0.5.0
+
+The argument above overlooked that the chain differs: in one case `R100` is paid with the row's content.
+
+**Fix** (`aliases.rs`). `submit` looks up 32 evenly spaced rows whose reference is a number, under `R`, `r`, `RM`, `Rs`, `Rp`, `kr`, `Kr` and their currency's code. It refuses the file if an unpaid one is paid so, with equal content. The UUID of `100` states that it is another payment.
+Tests: `a_paid_reference_is_not_paid_again_without_its_currency_or_with_a_comment_marker`, `a_large_converted_file_is_refused_and_a_paid_one_is_repeated`.
+
+**Rejected.** Refusing `R100` or `100` while parsing, since both are ordinary. Looking up every row, which takes nine keys each. Reading the statement for equal content: wages and rents recur.
+
+**Cost.** One lookup of at most 288 keys before a file with numbers as references is sent. No file is refused for its form.
+
+**Remains.** Another symbol, a few converted rows among many numbers, a payment that the asked validator lacks or hides, and a transliteration. `a_paid_reference_is_not_paid_again_after_a_transliteration` is expected to fail.

@@ -1,12 +1,14 @@
 //! Compares a bank's file with the ledger.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 
 use anyhow::Result;
 use delmora_types::api::Verdict;
-use delmora_types::{Configuration, MemberId, Parameters, Slot, TransferKey, TransferRef};
+use delmora_types::{
+    Configuration, MemberId, Parameters, Slot, Transfer, TransferKey, TransferRef,
+};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, iter_row_keys};
@@ -50,6 +52,27 @@ pub struct ComparisonCounts {
     pub different: u64,
 }
 
+/// What a gateway's payment has in common with the row of its UETR: the members, amount and currency.
+type Amount = (MemberId, MemberId, u64, Box<str>);
+
+fn get_amount(transfer: TransferRef<'_>) -> Amount {
+    (
+        transfer.get_debtor_member(),
+        transfer.get_creditor_member(),
+        transfer.get_amount_minor(),
+        transfer.get_currency().into(),
+    )
+}
+
+/// The transfers without a row that have the [`Amount`] of some rows, and no more than those.
+#[derive(Default)]
+struct Candidates {
+    row_count: usize,
+    transfers: Vec<(Slot, Transfer)>,
+    /// How many of `transfers` are reported with a row.
+    reported_count: usize,
+}
+
 /// Receives the applied transfers of a range and writes each difference from a file as CSV.
 pub struct Comparison<'a> {
     member: MemberId,
@@ -61,6 +84,8 @@ pub struct Comparison<'a> {
     /// A matched row is removed.
     rows: Vec<Option<&'a Row>>,
     indices_by_key: HashMap<TransferKey, Vec<usize>>,
+    /// It is built for the first transfer without a row.
+    candidates_by_amount: Option<BTreeMap<Amount, Candidates>>,
     parameters: Parameters,
     writer: csv::Writer<&'a mut dyn Write>,
     counts: ComparisonCounts,
@@ -108,6 +133,7 @@ impl<'a> Comparison<'a> {
             columns,
             rows: file.rows.iter().map(Some).collect(),
             indices_by_key,
+            candidates_by_amount: None,
             parameters: configuration.get_parameters().clone(),
             writer,
             counts: ComparisonCounts::default(),
@@ -157,8 +183,7 @@ impl<'a> Comparison<'a> {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {
-                self.counts.extra += 1;
-                self.write_difference(("extra", None, Some(slot)), transfer, ["", "", ""])?;
+                self.add_unmatched_transfer(slot, transfer)?;
             }
             return Ok(());
         };
@@ -195,8 +220,64 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    pub(crate) fn finish(mut self) -> Result<ComparisonCounts> {
-        let missing_rows = Vec::from_iter(self.rows.drain(..).flatten());
+    /// Keeps `transfer` if a gateway may have paid a row with it, under another id than the row's UETR.
+    fn add_unmatched_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
+        let candidates_by_amount = self.candidates_by_amount.get_or_insert_with(|| {
+            let mut by_amount = BTreeMap::<Amount, Candidates>::new();
+            for row in self.rows.iter().flatten() {
+                let amount = get_amount(row.unsigned.as_ref());
+                by_amount.entry(amount).or_default().row_count += 1;
+            }
+            by_amount
+        });
+        match candidates_by_amount.get_mut(&get_amount(transfer)) {
+            Some(candidates) if candidates.transfers.len() < candidates.row_count => {
+                candidates.transfers.push((slot, transfer.to_transfer()));
+                Ok(())
+            }
+            _ => self.write_extra(slot, transfer),
+        }
+    }
+
+    fn write_extra(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
+        self.counts.extra += 1;
+        self.write_difference(("extra", None, Some(slot)), transfer, ["", "", ""])
+    }
+
+    /// `configuration` is the latest, and tells which debtors have a gateway. A row of theirs is not `missing` if
+    /// a transfer without a row has its [`Amount`]: that may be its payment, so their ids are `different`.
+    pub(crate) fn finish(mut self, configuration: &Configuration) -> Result<ComparisonCounts> {
+        let mut candidates_by_amount = self.candidates_by_amount.take().unwrap_or_default();
+        let mut missing_rows = Vec::new();
+        for row in Vec::from_iter(self.rows.drain(..).flatten()) {
+            let in_file = row.unsigned.as_ref();
+            let Some(candidates) = (candidates_by_amount.get_mut(&get_amount(in_file)))
+                .filter(|_| configuration.has_gateway(in_file.get_debtor_member()))
+                .filter(|candidates| !candidates.transfers.is_empty())
+            else {
+                missing_rows.push(row);
+                continue;
+            };
+            // With fewer transfers than rows, any of the rows may be the paid one.
+            candidates.reported_count = candidates
+                .transfers
+                .len()
+                .min(candidates.reported_count + 1);
+            let (slot, transfer) = &candidates.transfers[candidates.reported_count - 1];
+            let [file_value, ledger_value] =
+                [in_file, transfer.as_ref()].map(|transfer| Column::Id.format_value(transfer));
+            self.counts.different += 1;
+            self.write_difference(
+                ("different", Some(row), Some(*slot)),
+                transfer.as_ref(),
+                [Column::Id.get_name(), &file_value, &ledger_value],
+            )?;
+        }
+        for candidates in candidates_by_amount.values() {
+            for (slot, transfer) in &candidates.transfers[candidates.reported_count..] {
+                self.write_extra(*slot, transfer.as_ref())?;
+            }
+        }
         self.counts.missing = missing_rows.len() as u64;
         for row in missing_rows {
             self.write_difference(

@@ -32,6 +32,17 @@ impl std::fmt::Display for OutcomeOpen {
     }
 }
 
+/// The error of a command that lacks an answer or a proof, and so neither confirms nor refutes
+/// anything. It has the exit status of [`OutcomeOpen`].
+#[derive(Debug)]
+pub struct Inconclusive(pub String);
+
+impl std::fmt::Display for Inconclusive {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 /// The error of a command whose arguments or rows are invalid, so that repeating it changes nothing.
 #[derive(Debug)]
 pub struct InvalidInput(pub String);

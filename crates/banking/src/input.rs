@@ -2,6 +2,7 @@
 
 mod collector;
 mod column;
+mod comments;
 mod content_id;
 mod control;
 mod csv_file;
@@ -23,6 +24,7 @@ use memmap2::MmapOptions;
 
 use self::collector::RowCollector;
 pub use self::column::Column;
+pub(crate) use self::comments::strip_comment_marker;
 pub(crate) use self::content_id::iter_content_ids;
 pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;

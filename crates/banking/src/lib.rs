@@ -3,6 +3,7 @@
 // These macros panic if the stream fails; see `delmora_types::console`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod aliases;
 pub mod amount;
 pub mod anchors;
 mod batch;

@@ -4,9 +4,9 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::{Client, ProofVerifier};
+use delmora_client::{Client, ProofVerifier, StateAge};
 use delmora_types::api::{AccountProof, AllAccountsProof, EvidenceVerifier};
-use delmora_types::settlement::{Account, Cycle};
+use delmora_types::settlement::{Account, CurrencyCode, Cycle, Totals};
 use delmora_types::{MemberId, SlotProof};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,9 @@ pub struct CyclePositions {
     positions_version: delmora_types::file::FormatVersion<1>,
     cycle: u64,
     proof: AccountsProof,
+    /// No file proves it.
+    #[serde(skip)]
+    age: StateAge,
 }
 
 impl CyclePositions {
@@ -38,18 +41,25 @@ impl CyclePositions {
         member: Option<MemberId>,
         cycle: Option<u64>,
     ) -> Result<Self> {
-        let proof = match member {
-            Some(member) => AccountsProof::Member(client.fetch_account(member, cycle).await?),
+        let (proof, age) = match member {
+            Some(member) => {
+                let (proof, age) = client.fetch_account_with_age(member, cycle).await?;
+                (AccountsProof::Member(proof), age)
+            }
             None => {
-                let proved = client.fetch_settlement_state(cycle).await?;
+                let (proved, age) = client.fetch_settlement_state_with_age(cycle).await?;
                 let proof = AllAccountsProof::new(&proved.state, proved.slot_proof);
-                AccountsProof::All(proof.context("the state has no accounts")?)
+                (
+                    AccountsProof::All(proof.context("the state has no accounts")?),
+                    age,
+                )
             }
         };
         let mut positions = Self {
             positions_version: Default::default(),
             cycle: 0,
             proof,
+            age,
         };
         positions.cycle = cycle.unwrap_or(positions.get_open_cycle()?.number);
         positions.find_cycle()?;
@@ -131,16 +141,47 @@ impl CyclePositions {
         Ok(positions)
     }
 
+    /// Returns a cycle that is closed in both files, and that has other slots in `other`, or other totals of a member of both.
+    pub(crate) fn find_conflicting_cycle(&self, other: &Self) -> Option<u64> {
+        let other_accounts = other.list_accounts();
+        let closed_cycles = self.get_first_account().ok()?.cycles.iter();
+        let is_conflicting = |cycle: &&Cycle| {
+            let Some(other_cycle) = (other_accounts.first())
+                .and_then(|account| find_closed_cycle(account, cycle.number))
+                .map(|(_, cycle)| cycle)
+            else {
+                return false;
+            };
+            (cycle.first_slot, cycle.last_slot) != (other_cycle.first_slot, other_cycle.last_slot)
+                || self.list_accounts().into_iter().any(|account| {
+                    let index =
+                        other_accounts.binary_search_by_key(&account.member, |other| other.member);
+                    index.is_ok_and(|index| {
+                        list_totals(account, cycle.number)
+                            != list_totals(other_accounts[index], cycle.number)
+                    })
+                })
+        };
+        (closed_cycles.filter(|cycle| cycle.last_slot.is_some()))
+            .find(is_conflicting)
+            .map(|cycle| cycle.number)
+    }
+
     /// Describes the cycle, whose totals these are, and which payments they omit.
     pub fn describe_coverage(&self) -> Result<String> {
-        let ((_, cycle), account) = (self.find_cycle()?, self.get_first_account()?);
+        let ((_, mut cycle), account) = (self.find_cycle()?, self.get_first_account()?);
+        cycle.is_settled |= self.age == StateAge::BeforeDrop;
+        let doubt = match (self.age, cycle.last_slot, cycle.is_settled) {
+            (StateAge::Unknown, Some(_), false) => ", and possibly settled since",
+            _ => "",
+        };
         let owner = match &self.proof {
             AccountsProof::Member(_) => format!("member {}", account.member),
             AccountsProof::All(proof) => format!("all {} members", proof.accounts.len()),
         };
         let slot = self.get_slot_proof().header.slot;
         let mut lines = vec![format!(
-            "{}; {owner}, as of slot {slot}",
+            "{}{doubt}; {owner}, as of slot {slot}",
             describe_cycle(&cycle)
         )];
         for book in (account.currencies.iter()).filter(|book| book.first_slot > cycle.first_slot) {
@@ -149,12 +190,30 @@ impl CyclePositions {
                 "the totals in {currency} begin with slot {first_slot}"
             ));
         }
-        if !account.are_caps_enforced {
-            let counted = Vec::from_iter(account.currencies.iter().map(|book| book.currency));
-            lines.push(format!(
+        // No state records whether caps were enforced throughout a cycle.
+        let counted = Vec::from_iter(account.currencies.iter().map(|book| book.currency));
+        lines.push(match account.are_caps_enforced {
+            true => format!(
+                "only payments in {counted:?} are counted; if caps were not enforced throughout the cycle, `delmora reconcile` totals any other currency"
+            ),
+            false => format!(
                 "caps are not enforced, and only payments in {counted:?} are counted; `delmora reconcile` totals any other currency"
-            ));
-        }
+            ),
+        });
         Ok(lines.join("\n  "))
     }
+}
+
+fn find_closed_cycle(account: &Account, number: u64) -> Option<(usize, &Cycle)> {
+    let mut cycles = account.cycles.iter().enumerate();
+    cycles.find(|(_, cycle)| cycle.number == number && cycle.last_slot.is_some())
+}
+
+/// Returns the totals of the closed cycle `number` that are not zero. A later state may have more currencies.
+fn list_totals(account: &Account, number: u64) -> Option<Vec<(CurrencyCode, Totals)>> {
+    let (index, _) = find_closed_cycle(account, number)?;
+    let totals = (account.currencies.iter()).map(|book| (book.currency, book.cycle_totals[index]));
+    Some(Vec::from_iter(
+        totals.filter(|(_, totals)| *totals != Totals::default()),
+    ))
 }

@@ -8,6 +8,7 @@ use indicatif::ProgressBar;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::error::Inconclusive;
 use crate::output::create_progress_bar;
 use crate::time::TimeMs;
 
@@ -253,14 +254,16 @@ pub(crate) async fn retry_while_following<T>(
 }
 
 fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
+    range.check_order()?;
     for (flag, slot) in [("--from", range.from_slot), ("--to", range.to_slot)] {
         let Some(slot) = slot else { continue };
         ensure!(
             range.follow || slot <= finalized_slot,
-            "{flag} {slot} is after the finalized slot {finalized_slot}"
+            Inconclusive(format!(
+                "{flag} {slot} is after the finalized slot {finalized_slot}"
+            ))
         );
     }
-    range.check_order()?;
     if let Some(to_time) = range.to_time {
         let now = Timestamp::now();
         ensure!(

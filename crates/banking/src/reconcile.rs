@@ -18,7 +18,7 @@ use crate::network::Network;
 use crate::range::{Range, RangeReader};
 use crate::statement::{StatementReader, find_default_first_slot, list_unsigned_transfers};
 pub use crate::totals::{POSITIONS_OUTPUT, Positions};
-use crate::verify::{SavedSlot, find_void_slots};
+use crate::verify::{SavedSlot, is_void_at_read_validator};
 
 /// Returns the checkpoint of a run on the statement of `member`, or else on blocks, and what an
 /// interrupted run has counted. `range` then starts after that.
@@ -36,7 +36,7 @@ async fn resume_progress(
     let Some((progress, saved_slot)) = checkpoint.load_progress::<SavedSlot>() else {
         return Ok((checkpoint, Progress::default()));
     };
-    if !(find_void_slots(network, [saved_slot].into()).await?).is_empty() {
+    if is_void_at_read_validator(network, saved_slot).await? {
         return Err(checkpoint.reject_progress());
     }
     range.from_slot = Some(saved_slot.get_slot().next());
@@ -79,7 +79,7 @@ pub async fn reconcile_range(
         }
     }
     checkpoint.remove_file();
-    tally.finish_reconciliation()
+    tally.finish_reconciliation(&network.get_configuration())
 }
 
 /// Like [`reconcile_range`], but only the position of `member` is complete. It reads that member's
@@ -144,5 +144,5 @@ pub async fn reconcile_member(
     }
     checkpoint.remove_file();
     tally.progress.coverage = combine_coverage(reader.coverage);
-    tally.finish_reconciliation()
+    tally.finish_reconciliation(&network.get_configuration())
 }

@@ -12,6 +12,7 @@ use delmora_client::{
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, SigningKey};
 
+use crate::aliases::{check_submitted_rows, find_uncancellable_ids};
 use crate::amount::Totals;
 use crate::batch::{Batch, Permission};
 use crate::error::{InvalidInput, OutcomeOpen};
@@ -126,6 +127,7 @@ async fn send_rows(
         get_unix_time_ms(),
         Vec::new(),
     );
+    check_submitted_rows(network, rows).await?;
     for (row, index) in rows.iter_rows().zip(0..) {
         let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) else {
             indexes.push(index);
@@ -149,10 +151,22 @@ pub async fn cancel_rows(
     network: &Network,
     rows: &dyn Rows,
     batch_id: Option<&str>,
-    writer: ResultWriter,
+    mut writer: ResultWriter,
 ) -> Result<Summary> {
     let keys = collect_secret_keys(network, rows)?;
-    let subjects = Subjects::from_rows(rows);
+    let queries = Vec::from_iter(rows.iter_rows().map(|row| IdQuery {
+        reference: (*row.reference).into(),
+        key: (&row.unsigned).into(),
+        date_ms: row.date_ms,
+    }));
+    let (mut results, mut indexes) = (find_uncancellable_ids(network, &queries).await?, Vec::new());
+    for (row, index) in rows.iter_rows().zip(0..) {
+        match results.remove(&(index as usize)) {
+            Some(result) => writer.write_result(Subject::Row(&row), result)?,
+            None => indexes.push(index),
+        }
+    }
+    let subjects = Subjects::Rows(rows, indexes);
     let batch = batch_id.map(|name| (name, rows));
     send_subjects(network, Operation::Cancel, subjects, batch, &keys, writer).await
 }
@@ -161,10 +175,15 @@ pub async fn cancel_rows(
 pub async fn cancel_id(
     network: &Network,
     query: &IdQuery,
-    writer: ResultWriter,
+    mut writer: ResultWriter,
 ) -> Result<Summary> {
     let member = query.key.key.debtor_member;
     let keys = SecretKeys::from([(member, find_valid_key(network, member)?.clone())]);
+    let mut results = find_uncancellable_ids(network, std::slice::from_ref(query)).await?;
+    if let Some(result) = results.remove(&0) {
+        writer.write_result(Subject::Id(query), result)?;
+        return writer.finish(|status| status == RowStatus::Cancelled);
+    }
     send_subjects(
         network,
         Operation::Cancel,

@@ -2,6 +2,7 @@
 
 mod chain_reader;
 mod export_line;
+mod file_comparison;
 mod id_index;
 mod live;
 mod receipts;
@@ -20,7 +21,8 @@ use delmora_types::{ChainLink, Slot};
 
 pub use self::chain_reader::AuditReport;
 pub(crate) use self::chain_reader::{ChainReader, ReadPosition};
-pub(crate) use self::live::find_void_slots;
+pub use self::file_comparison::FileComparison;
+pub(crate) use self::live::is_void_at_read_validator;
 pub use self::live::{
     SavedSlot, confirm_chain_hashes, confirm_outcomes_roots, confirm_saved_slots,
 };
@@ -41,6 +43,16 @@ pub fn audit_chains(
     verifier: &Arc<ProofVerifier>,
     sources: Vec<ChainSource>,
     replay_mode: Option<ReplayMode>,
+) -> Result<Vec<AuditReport>> {
+    audit_chains_with_files(verifier, sources, replay_mode, &mut Default::default())
+}
+
+/// Like [`audit_chains`], and requires that the blocks agree with the slots of `files`.
+pub fn audit_chains_with_files(
+    verifier: &Arc<ProofVerifier>,
+    sources: Vec<ChainSource>,
+    replay_mode: Option<ReplayMode>,
+    files: &mut FileComparison<'_>,
 ) -> Result<Vec<AuditReport>> {
     let paths = Vec::from_iter(sources.iter().map(|source| source.path.clone()));
     let slot_count = sources.iter().map(ChainSource::estimate_slot_count).max();
@@ -78,6 +90,7 @@ pub fn audit_chains(
                 link.chain_hash
             );
         } else {
+            files.compare_block(path, block)?;
             if let Some(replay) = &mut replay {
                 replay.add_block(block.clone()).with_context(list_names)?;
             }

@@ -343,8 +343,8 @@ impl Client {
         Ok((tip.slot, tip.timestamp_ms))
     }
 
-    /// Waits, for at most `read_timeout`, for a decided slot whose block is stamped after the call. No
-    /// later slot was final before the call, whereas the validators of [`Self::get_finalized_slot`] may all lag.
+    /// Waits, for at most `read_timeout`, for a decided slot whose block is stamped after the call, and for a
+    /// validator that states that it is current. No later slot was final before the call, whereas the validators of [`Self::get_finalized_slot`] may all lag.
     pub async fn wait_for_current_slot(&self) -> Result<Slot, Error> {
         tip::wait_for_current_slot(&self.pool).await
     }

@@ -49,6 +49,7 @@ mod key_file;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
+mod old_receipts;
 mod payment;
 mod payments;
 mod pkcs11;
@@ -87,7 +88,7 @@ pub use payments::Renewal;
 pub use pkcs11::{Pkcs11Config, Pkcs11Key, has_refused_pin, pause_token_calls, resume_token_calls};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Lookup, PaymentResult, PaymentStatus, Resolution};
-pub use settlement::AppliedAction;
+pub use settlement::{AppliedAction, StateAge};
 pub use signing::{
     check_signing_key, check_transfer, compute_expiry_ms, generate_transfer_id, sign_transfer,
     sign_transfers,

@@ -22,6 +22,7 @@ use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
 use crate::id_state::IdState;
+use crate::old_receipts::remove_unconfirmed_receipts;
 use crate::pool::Pool;
 use crate::result_verifier::ResultVerifier;
 use crate::results::decode_results;
@@ -250,13 +251,18 @@ async fn request_lookups(
     keys: &[LookupKey],
 ) -> Result<Vec<IdState>, RequestError> {
     let mut results = request_results(pool, endpoint, keys, true).await?;
-    let verify_results = || -> delmora_types::Result<Vec<_>> {
+    let verify_results = |results: &mut [TransferResult]| -> delmora_types::Result<Vec<_>> {
         let mut verifier = ResultVerifier::new(&pool.verifier);
-        (keys.iter().zip(&mut results))
+        (keys.iter().zip(results))
             .map(|(key, result)| verifier.accept_result((*key).into(), None, result))
             .collect()
     };
-    let verdicts = pool.verify_response(endpoint, verify_results).await?;
+    let mut verdicts = (pool.verify_response(endpoint, || verify_results(&mut results))).await?;
+    if remove_unconfirmed_receipts(pool, endpoint, &mut results, TransferStatus::Indeterminate)
+        .await?
+    {
+        verdicts = verify_results(&mut results).map_err(RequestError::from_invalid)?;
+    }
     (results.into_iter().zip(verdicts))
         .map(|(result, verdict)| convert_result(pool, endpoint, result, verdict))
         .collect()

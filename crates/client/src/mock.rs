@@ -170,6 +170,16 @@ impl MockNetwork {
         self.chain.lag_ms.store(lag_ms, Ordering::Relaxed);
     }
 
+    /// Stamps later blocks `lead_ms` ahead, as they appear to a client whose clock is behind.
+    pub fn set_lead_ms(&self, lead_ms: u64) {
+        self.chain.lead_ms.store(lead_ms, Ordering::Relaxed);
+    }
+
+    /// Gives the receipts of later blocks only `f + 1` signatures, also if they are stamped in the past.
+    pub fn withhold_quorum_votes(&self) {
+        self.chain.withholds_quorum.store(true, Ordering::Relaxed);
+    }
+
     /// Executes a change with `operations`, and returns once its block is decided.
     pub async fn execute_change(&self, operations: Vec<Operation>) {
         let (configuration, genesis) = (self.chain.get_configuration(), &self.keys.genesis);

@@ -22,7 +22,7 @@ use crate::{Client, Error};
 /// How long a signed record stays valid. One that a failed call has sent can take effect that much later.
 const RECORD_VALIDITY_MS: u64 = 60_000;
 /// How long a read of a closed cycle waits for a current state, which shows whether it is settled by now.
-const CURRENT_STATE_TIMEOUT: Duration = Duration::from_secs(1);
+const CURRENT_STATE_TIMEOUT: Duration = Duration::from_secs(3);
 const NO_AGENT_MESSAGE: &str = "this network has no settlement agent; `delmora configuration propose --settlement-agent` adds one";
 
 /// The result of [`Client::apply_agent_action`].
@@ -32,6 +32,26 @@ pub struct AppliedAction {
     pub proved: ProvedState,
     /// Whether the call sent a record. Otherwise the effect preceded it.
     pub was_submitted: bool,
+}
+
+/// How the state that answers a read of a cycle relates to the present.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StateAge {
+    /// It is current.
+    Current,
+    /// A current state has dropped the cycle, which is therefore settled, whatever this earlier one shows.
+    BeforeDrop,
+    /// No current slot was proved in time, as in a halt. The cycle is closed, and may have been settled since.
+    #[default]
+    Unknown,
+}
+
+fn is_dropped(cycles: &[Cycle], cycle: Option<u64>) -> bool {
+    (cycles.first().zip(cycle)).is_some_and(|(first, cycle)| (1..first.number).contains(&cycle))
+}
+
+fn get_cycles(proved: &ProvedState) -> &[Cycle] {
+    (proved.state.get_settlement()).map_or(&[], |state| state.get_cycles())
 }
 
 fn build_query(min_slot: Option<Slot>, cycle: Option<u64>) -> String {
@@ -47,10 +67,8 @@ fn check_selection(
     (min_slot, cycle): (Option<Slot>, Option<u64>),
 ) -> Result<(), RequestError> {
     let is_closed = |listed: &Cycle| Some(listed.number) == cycle && listed.last_slot.is_some();
-    let is_dropped = (cycles.first().zip(cycle))
-        .is_some_and(|(first, cycle)| (1..first.number).contains(&cycle));
     match cycles.iter().any(is_closed)
-        || min_slot.is_some_and(|min_slot| slot >= min_slot) && !is_dropped
+        || min_slot.is_some_and(|min_slot| slot >= min_slot) && !is_dropped(cycles, cycle)
     {
         true => Ok(()),
         false => Err(RequestError::Invalid(format!(
@@ -64,21 +82,26 @@ fn check_selection(
 /// `cycle`, it is of an earlier slot if the state has dropped that cycle, or if the cycle is closed and
 /// the chain is halted.
 impl Client {
-    /// Calls `read` with a current `min_slot`. A closed cycle's totals are final, so after a timeout it
-    /// also calls `read` without one.
+    /// Calls `read` with a current `min_slot`, and with `cycle` only if that state has dropped it, since any
+    /// old state answers for a closed cycle. Its totals are final, so it also does that while no slot is current.
     async fn read_selection<T, F: Future<Output = Result<T, Error>>>(
         &self,
         cycle: Option<u64>,
-        read: impl Fn(Option<Slot>) -> F,
-    ) -> Result<T, Error> {
-        let read_current = async { read(Some(self.wait_for_current_slot().await?)).await };
+        read: impl Fn(Option<Slot>, Option<u64>) -> F,
+        get_cycles: fn(&T) -> &[Cycle],
+    ) -> Result<(T, StateAge), Error> {
         let read_closed = async {
             sleep(CURRENT_STATE_TIMEOUT.min(self.pool.read_timeout / 2)).await;
-            read(None).await
+            read(None, cycle).await
         };
-        tokio::select! {
-            result = read_current => result,
-            Ok(value) = read_closed, if cycle.is_some() => Ok(value),
+        let min_slot = tokio::select! {
+            result = self.wait_for_current_slot() => result?,
+            Ok(value) = read_closed, if cycle.is_some() => return Ok((value, StateAge::Unknown)),
+        };
+        let current = read(Some(min_slot), None).await?;
+        match is_dropped(get_cycles(&current), cycle) {
+            true => Ok((read(Some(min_slot), cycle).await?, StateAge::BeforeDrop)),
+            false => Ok((current, StateAge::Current)),
         }
     }
 
@@ -88,7 +111,17 @@ impl Client {
         member: MemberId,
         cycle: Option<u64>,
     ) -> Result<AccountProof, Error> {
-        (self.read_selection(cycle, |min_slot| self.read_account(member, min_slot, cycle))).await
+        Ok(self.fetch_account_with_age(member, cycle).await?.0)
+    }
+
+    /// Like [`Self::fetch_account`], for a caller that reports whether `cycle` is settled.
+    pub async fn fetch_account_with_age(
+        &self,
+        member: MemberId,
+        cycle: Option<u64>,
+    ) -> Result<(AccountProof, StateAge), Error> {
+        let read = |min_slot, cycle| self.read_account(member, min_slot, cycle);
+        (self.read_selection(cycle, read, |proof| &proof.account.cycles)).await
     }
 
     async fn read_account(
@@ -142,7 +175,16 @@ impl Client {
     /// # Errors
     /// [`Error::NoAccount`] if the network has no settlement agent.
     pub async fn fetch_settlement_state(&self, cycle: Option<u64>) -> Result<ProvedState, Error> {
-        (self.read_selection(cycle, |min_slot| self.read_state(min_slot, cycle))).await
+        Ok(self.fetch_settlement_state_with_age(cycle).await?.0)
+    }
+
+    /// Like [`Self::fetch_settlement_state`], for a caller that reports whether `cycle` is settled.
+    pub async fn fetch_settlement_state_with_age(
+        &self,
+        cycle: Option<u64>,
+    ) -> Result<(ProvedState, StateAge), Error> {
+        let read = |min_slot, cycle| self.read_state(min_slot, cycle);
+        self.read_selection(cycle, read, get_cycles).await
     }
 
     async fn read_state(
@@ -160,8 +202,7 @@ impl Client {
             pool.verify_response(endpoint, verify).await?;
             let proved = (received.restore_state(pool.verifier.get_genesis()))
                 .map_err(RequestError::from_invalid)?;
-            let cycles =
-                (proved.state.get_settlement()).map_or(&[][..], |state| state.get_cycles());
+            let cycles = get_cycles(&proved);
             check_selection((proved.slot_proof.header.slot, cycles), (min_slot, cycle))?;
             Ok(proved)
         };
@@ -283,6 +324,42 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// KB716. The source is slow with a current state, and answers any read of a cycle with an old one.
+    #[cfg(feature = "mock")]
+    #[tokio::test]
+    async fn an_old_state_never_replaces_a_current_one() {
+        let mock = crate::mock::MockNetwork::start(4).await;
+        let verifier = crate::ProofVerifier::new(mock.keys.genesis.clone());
+        let config = crate::ClientConfig::new(mock.endpoints.clone());
+        let client = Client::new(config, verifier.into()).unwrap();
+        let read = async |_, cycle: Option<u64>| {
+            if cycle.is_none() {
+                sleep(CURRENT_STATE_TIMEOUT * 5 / 4).await;
+            }
+            Ok([Cycle {
+                number: 1,
+                first_slot: Slot(1),
+                last_slot: Some(Slot(2)),
+                is_settled: cycle.is_none(),
+            }])
+        };
+        let read_cycle = async || {
+            let ([cycle], age) =
+                (client.read_selection(Some(1), read, |cycles| cycles).await).unwrap();
+            (cycle.is_settled, age)
+        };
+        // A busy machine can delay the proof of a current slot, which the age then states.
+        let mut result = (false, StateAge::Unknown);
+        for _ in 0..5 {
+            if result.1 == StateAge::Unknown {
+                result = read_cycle().await;
+            }
+        }
+        assert_eq!(result, (true, StateAge::Current));
+        mock.set_halted(true);
+        assert_eq!(read_cycle().await, (false, StateAge::Unknown));
+    }
 
     #[test]
     fn an_old_state_answers_only_for_a_cycle_that_is_closed_in_it() {

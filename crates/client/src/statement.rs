@@ -142,6 +142,16 @@ impl StatementReader {
             }
             let mut frame: StatementFrame =
                 stream.read_item(MAX_FRAME_BYTES.min(max_bytes)).await?;
+            // A saved statement is complete only for the times after the slot of this proof.
+            if let StatementFrame::Start(start) = &frame
+                && start.slot_proof.header.slot >= from
+                && from.saturating_sub(1)
+                    > (proof_verifier.get_configuration()).get_last_version_1_slot()
+            {
+                return Err(RequestError::Invalid(format!(
+                    "the start frame does not prove the slot before {from}"
+                )));
+            }
             if let StatementFrame::Start(StatementStart { slot_proof, .. })
             | StatementFrame::Proof(HeadProof { slot_proof, .. })
             | StatementFrame::End(slot_proof) = &mut frame

@@ -12,6 +12,7 @@ use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{EndpointIndex, Response, TransferResponse};
 use crate::id_state::IdState;
+use crate::old_receipts::remove_unconfirmed_receipts;
 use crate::pool::Pool;
 use crate::request_body::{RequestItem, encode_request};
 use crate::result_verifier::ResultVerifier;
@@ -146,7 +147,10 @@ async fn verify_results(
     if may_be_from_ended_set(results) {
         pool.synchronize_configuration().await;
     }
-    let verdicts = pool.verify_response(endpoint, || verify(results)).await?;
+    let mut verdicts = pool.verify_response(endpoint, || verify(results)).await?;
+    if remove_unconfirmed_receipts(pool, endpoint, results, TransferStatus::Pending).await? {
+        verdicts = verify(results).map_err(RequestError::from_invalid)?;
+    }
     let is_declined = |(verdict, result): (&Option<Verdict>, &TransferResult)| {
         verdict.is_none()
             && !matches!(

@@ -1,5 +1,5 @@
-//! The latest decided slot. Any number of listed validators may lag, so only a block's timestamp
-//! shows that a slot is current.
+//! The latest decided slot. Any number of listed validators may lag, so a slot is current only
+//! by its block's timestamp and its validator's status.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, SLOT_TOLERANCE, get_read_timeout};
 use crate::pool::{Pool, Tip};
 use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
+
+const CLOCK_TOLERANCE_MS: u64 = 1_000;
 
 /// Returns the finalized slot that `endpoint` states and proves.
 async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, RequestError> {
@@ -117,6 +119,13 @@ pub(crate) async fn find_tip(
         let result = apply_timeout(timeout, request_tip(pool, endpoint)).await;
         (endpoint, result)
     };
+    // A timestamp in the future shows that this clock is behind, so its validator may lag. A caller
+    // with a `retry_deadline` excludes that by itself.
+    let is_current = |tip: Tip| {
+        tip.timestamp_ms > start_ms
+            && (retry_deadline.is_some()
+                || tip.timestamp_ms <= get_unix_time_ms() + CLOCK_TOLERANCE_MS)
+    };
     let mut attempts = Attempts::start();
     loop {
         let timeout = attempts.get_timeout(pool, REQUEST_TIMEOUT);
@@ -126,7 +135,7 @@ pub(crate) async fn find_tip(
             .collect();
         let (mut highest, mut failures) = (None, Vec::new());
         while is_open.contains(&true)
-            && highest.is_none_or(|tip: Tip| tip.timestamp_ms <= start_ms)
+            && !highest.is_some_and(is_current)
             && let Some((endpoint, result)) = requests.next().await
         {
             let remaining_time = retry_deadline.map_or(Duration::ZERO, |deadline| {
@@ -171,8 +180,43 @@ pub(crate) async fn find_tip(
     }
 }
 
-/// Implements [`crate::Client::wait_for_current_slot`].
+/// Implements [`crate::Client::wait_for_current_slot`]. A timestamp shows nothing to a clock that is behind,
+/// and a status has no proof, so both are required.
 pub(crate) async fn wait_for_current_slot(pool: &Pool) -> Result<Slot, Error> {
+    let stated = tokio::time::timeout(
+        pool.read_timeout.max(REQUEST_TIMEOUT),
+        wait_for_stated_tip(pool),
+    );
+    let (stamped_slot, stated_slot) =
+        tokio::try_join!(wait_for_later_timestamp(pool), async { Ok(stated.await) })?;
+    let stated_slot = stated_slot.map_err(|_| Error::Unavailable {
+        last_failure: format!(
+            "no listed validator states that it is current, although slot {stamped_slot} is stamped after this machine's time; these validators lag, and this clock is behind"
+        ),
+    })?;
+    Ok(stamped_slot.max(stated_slot))
+}
+
+/// Returns the proved tip of the first endpoint that passes [`wait_until_current`]. It has no timeout.
+async fn wait_for_stated_tip(pool: &Pool) -> Slot {
+    let ask_endpoint = |endpoint| async move {
+        loop {
+            if wait_until_current(pool, endpoint).await.is_ok()
+                && let Ok(tip) = request_tip(pool, endpoint).await
+            {
+                let mut highest_tip = pool.highest_tip.lock();
+                *highest_tip = tip.max(*highest_tip);
+                return tip.slot;
+            }
+            sleep(REQUEST_TIMEOUT / 4).await;
+        }
+    };
+    let mut requests = FuturesUnordered::from_iter((0..pool.connections.len()).map(ask_endpoint));
+    requests.next().await.expect("a pool has an endpoint")
+}
+
+/// Returns a slot that is stamped after the call, by this machine's clock.
+async fn wait_for_later_timestamp(pool: &Pool) -> Result<Slot, Error> {
     let (started_at, start_ms) = (Instant::now(), get_unix_time_ms());
     let retry_deadline = started_at.checked_add(pool.read_timeout);
     loop {

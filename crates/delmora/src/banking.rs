@@ -11,7 +11,7 @@ pub mod transfer;
 pub mod verify;
 mod verify_validators;
 
-use std::fmt::{Debug, Display};
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use delmora_banking::amount::DecimalSeparator;
+use delmora_banking::error::Inconclusive;
 use delmora_banking::input::InputOptions;
 use delmora_banking::network::{LOCAL_STATE_DIRECTORY, Network, get_default_state_directory};
 use delmora_banking::range::Range;
@@ -172,6 +173,7 @@ impl InputArguments {
             has_unique_ids: self.unique_ids,
             is_comparison: false,
             includes_incoming: false,
+            accepts_unknown_members: false,
             previous_date_ms: None,
             expected_row_count: self.expected_rows,
             control_sum: self.control_sum,
@@ -209,16 +211,17 @@ impl RangeArguments {
     }
 }
 
-/// Runs `work` on a new runtime. SIGINT drops it, which removes incomplete output files, and fails with `interrupt_message`.
+/// Runs `work` on a new runtime. SIGINT drops it, which removes incomplete output files, and fails with `interrupt_message`
+/// as [`Inconclusive`].
 pub fn run_until_interrupt<T>(
     work: impl Future<Output = Result<T>>,
-    interrupt_message: impl Display + Debug + Send + Sync + 'static,
+    interrupt_message: impl Display,
 ) -> Result<T> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         tokio::select! {
             biased;
-            _ = tokio::signal::ctrl_c() => bail!(interrupt_message),
+            _ = tokio::signal::ctrl_c() => bail!(Inconclusive(interrupt_message.to_string())),
             result = work => result,
         }
     });

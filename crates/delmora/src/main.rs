@@ -22,7 +22,7 @@ mod validator;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use delmora_banking::error::OutcomeOpen;
+use delmora_banking::error::{Inconclusive, OutcomeOpen};
 use delmora_types::console::get_output_error;
 use delmora_types::print_diagnostic;
 
@@ -102,11 +102,6 @@ fn main() -> ExitCode {
     let result = logging::start_logging(arguments.log, is_server);
     // The exit status of `transfer` describes its rows, so that no job pays them in another way.
     let requires_output = !matches!(arguments.command, Command::Transfer(_));
-    // Their exit status 1 reports an invalid file, a difference or a refused record.
-    let is_check = matches!(
-        arguments.command,
-        Command::Verify(_) | Command::Reconcile(_) | Command::Positions(_) | Command::Settlement(_)
-    );
     let result = result.and_then(|()| run_command(arguments.command));
     let output_error = get_output_error();
     if let Some(error) = output_error {
@@ -117,20 +112,24 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             print_diagnostic!("error: {error:#}");
-            let is_outage = matches!(
-                error.downcast_ref(),
-                Some(delmora_client::Error::Unavailable { .. })
-            );
-            if (is_check && is_outage)
-                || error.is::<OutcomeOpen>()
-                || error.is::<configuration::FaultMarginUnconfirmed>()
-            {
-                OutcomeOpen::EXIT_STATUS.into()
-            } else {
-                ExitCode::FAILURE
+            match !is_server && is_inconclusive(&error) {
+                true => OutcomeOpen::EXIT_STATUS.into(),
+                false => ExitCode::FAILURE,
             }
         }
     }
+}
+
+/// Exit status 1 reports an invalid file, a difference or a refused record. It never reports an
+/// outage, a refused certificate, an interruption or a missing proof.
+fn is_inconclusive(error: &anyhow::Error) -> bool {
+    use delmora_client::Error::{Unauthorized, Unavailable};
+    matches!(
+        error.downcast_ref(),
+        Some(Unavailable { .. } | Unauthorized { .. })
+    ) || error.is::<Inconclusive>()
+        || error.is::<OutcomeOpen>()
+        || error.is::<configuration::FaultMarginUnconfirmed>()
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {

@@ -286,7 +286,9 @@ impl<'a> RowCollector<'a> {
     }
 
     fn check_member(&mut self, member: MemberId) -> Result<MemberId, String> {
-        if self.configuration.find_member_index(member).is_none() {
+        if !self.options.accepts_unknown_members
+            && self.configuration.find_member_index(member).is_none()
+        {
             self.has_unknown_member = true;
             return Err(format!("member {member} does not exist"));
         }

@@ -8,6 +8,7 @@ use delmora_types::currency::{check_currency_code, get_decimal_count};
 
 use super::collector::RowCollector;
 use super::column::{Column, TEXT_COLUMNS};
+use super::comments::CommentCheck;
 use super::options::InputOptions;
 use super::padded_quotes::unquote_padded_value;
 use crate::amount::is_decimal_number;
@@ -49,7 +50,7 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
     // A lookup pays nothing, and a control sum detects any amount that was cut at a comma.
     let checks_whole_amounts =
         !collector.options.is_lookup && collector.options.control_sum.is_none();
-    let mut first_field_count = None;
+    let (mut first_field_count, mut comments) = (None, CommentCheck::default());
     while reader.read_record(&mut record)? {
         if count_filled_fields(&record) == 0 {
             continue;
@@ -121,12 +122,12 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             Err(format!(
                 "amount: {amount} may be one amount or two fields; if it is one, write it without a comma and keep all {named_count} fields; otherwise put the first field in quotation marks"
             ))
-        } else if delimiter == b','
+        } else if delimiter != b'\t'
             && !collector.options.is_lookup
-            && let Some(text) = find_split_text(source, &record, &columns[..named_count])
+            && let Some(text) = find_split_text(source, &record, &columns[..named_count], delimiter)
         {
             Err(format!(
-                "{text:?} may be one value or two fields; if it is one, quote it and keep all {named_count} fields; otherwise remove the space after the comma"
+                "{text:?} may be one value or two fields; if it is one, quote it and keep all {named_count} fields; otherwise remove the space after the delimiter"
             ))
         } else if record.len() == named_count
             && !source.ends_with('\n')
@@ -142,6 +143,12 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             )
         };
         collector.record_result(line, result);
+        comments.add_row(line, source);
+    }
+    if !collector.options.is_lookup {
+        for (line, error) in comments.iter_errors() {
+            collector.record_result(line, Err(error));
+        }
     }
     Ok(())
 }
@@ -157,8 +164,10 @@ fn check_last_value(
     let (value, rest) = (iter_field_sources(source, record).last()).unwrap_or_default();
     let is_quoted = (rest.trim().strip_prefix('"')).is_some_and(|rest| rest.ends_with('"'));
     let is_amount = matches!(column, Column::Amount | Column::AmountMinor);
-    // A cut inside a doubled quotation mark looks complete. In an id, the whole file would pay that row again.
-    if (is_quoted && column != Column::Id)
+    // A cut inside a doubled quotation mark looks complete, and only a text can have one.
+    let may_be_cut_in_escape =
+        column == Column::Id || (TEXT_COLUMNS.contains(&column) && !options.is_lookup);
+    if (is_quoted && !may_be_cut_in_escape)
         || column == Column::Currency
         || (is_amount && options.control_sum.is_some())
     {
@@ -272,6 +281,7 @@ fn find_split_text(
     source: &str,
     record: &StringRecord,
     columns: &[Option<Column>],
+    delimiter: u8,
 ) -> Option<String> {
     let has_space = |field: &str| field.starts_with(' ') && !field.trim().is_empty();
     let is_text =
@@ -287,7 +297,12 @@ fn find_split_text(
             && can_join_fields(record, columns, *index)
     };
     let index = (0..columns.len() - 1).find(is_split)?;
-    Some(format!("{},{}", &record[index], &record[index + 1]))
+    let delimiter = char::from(delimiter);
+    Some(format!(
+        "{}{delimiter}{}",
+        &record[index],
+        &record[index + 1]
+    ))
 }
 
 /// Returns whether each column after `index` accepts the value of its right neighbor.

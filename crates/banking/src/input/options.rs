@@ -34,6 +34,8 @@ pub struct InputOptions {
     pub is_comparison: bool,
     /// The rows of other debtors than `member` were received, so `date_ms` does not apply to them.
     pub includes_incoming: bool,
+    /// The rows are compared with stored blocks, in which members can join that are not known yet.
+    pub accepts_unknown_members: bool,
     /// The file is refused unless it has this many rows.
     pub expected_row_count: Option<usize>,
     /// The file is refused unless its amounts, in major units of any currency, have this sum.

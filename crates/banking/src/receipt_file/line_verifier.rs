@@ -89,6 +89,12 @@ impl LineVerifier {
         Ok(line)
     }
 
+    /// Returns whether a line so far has an anchor of `slot`.
+    pub(crate) fn has_anchor(&self, slot: Slot) -> bool {
+        let mut hashes = self.anchored_hashes.range((slot, Hash([0; 32]))..);
+        hashes.next().is_some_and(|(first, _)| *first == slot)
+    }
+
     /// Confirms the anchored chain hashes in `verifier`, and fails if a line had a false signature.
     pub fn finish_file(&self, verifier: &ProofVerifier) -> Result<()> {
         verifier.confirm_hashes(&self.anchored_hashes);

@@ -189,7 +189,7 @@ pub fn reconcile_source(
         );
     }
     Ok(StoredReconciliation {
-        reconciliation: tally.finish_reconciliation()?,
+        reconciliation: tally.finish_reconciliation(&verifier.get_configuration())?,
         last_saved_slot: reader.report.last_saved_slot,
         unproved_last_slot: (archive.filter(|_| bounds.last_slot.is_none()))
             .map(|archive| archive.last_slot),

@@ -1,7 +1,7 @@
 //! Adds applied transfers to the positions and to a comparison.
 
 use anyhow::Result;
-use delmora_types::{FinalizedBlock, Outcome, Slot, TransferRef};
+use delmora_types::{Configuration, FinalizedBlock, Outcome, Slot, TransferRef};
 
 use super::checkpoint::Progress;
 use crate::comparison::{Comparison, ComparisonCounts};
@@ -52,11 +52,13 @@ impl<'a> Tally<'a> {
         self.add_slot((header.slot, header.timestamp_ms), applied)
     }
 
-    pub fn finish_reconciliation(self) -> Result<Reconciliation> {
+    pub fn finish_reconciliation(self, configuration: &Configuration) -> Result<Reconciliation> {
         Ok(Reconciliation {
             coverage: self.progress.coverage,
             positions: self.progress.positions,
-            comparison: self.comparison.map(Comparison::finish).transpose()?,
+            comparison: (self.comparison)
+                .map(|comparison| comparison.finish(configuration))
+                .transpose()?,
         })
     }
 }

@@ -39,6 +39,13 @@ impl SavedSlot {
         self.slot
     }
 
+    pub(super) fn get_chain_hash(self) -> Option<Hash> {
+        match self.digest {
+            SlotDigest::Chain { chain_hash, .. } => Some(chain_hash),
+            SlotDigest::OutcomesRoot(_) => None,
+        }
+    }
+
     pub(crate) fn from_block(block: &FinalizedBlock) -> Self {
         Self::from_header(block.block.get_header(), block.link.chain_hash)
     }
@@ -120,10 +127,27 @@ pub async fn confirm_saved_slots(network: &Network, saved_slots: &[SavedSlot]) -
     Ok(())
 }
 
-/// Returns those of `saved_slots` that the validators' chain contradicts.
-pub(crate) async fn find_void_slots(
+/// Returns those of `saved_slots` that the chain of `f + 1` validators contradicts. One faulty
+/// validator can keep the valid proof of a void slot.
+pub(super) async fn find_void_slots(
     network: &Network,
     saved_slots: BTreeSet<SavedSlot>,
+) -> Result<BTreeSet<SavedSlot>> {
+    compare_slots(network, saved_slots, true).await
+}
+
+/// Like [`find_void_slots`], for a run that reads the chain from one validator anyway.
+pub(crate) async fn is_void_at_read_validator(
+    network: &Network,
+    saved_slot: SavedSlot,
+) -> Result<bool> {
+    Ok(!(compare_slots(network, [saved_slot].into(), false).await?).is_empty())
+}
+
+async fn compare_slots(
+    network: &Network,
+    saved_slots: BTreeSet<SavedSlot>,
+    needs_agreement: bool,
 ) -> Result<BTreeSet<SavedSlot>> {
     if saved_slots.is_empty() {
         return Ok(saved_slots);
@@ -140,8 +164,11 @@ pub(crate) async fn find_void_slots(
         {
             return Ok(Some(saved));
         }
-        let proof = (client.fetch_slot_proof(saved.slot).await)
-            .with_context(|| format!("slot {}", saved.slot))?;
+        let proof = match needs_agreement {
+            true => client.fetch_agreed_slot_proof(saved.slot).await,
+            false => client.fetch_slot_proof(saved.slot).await,
+        }
+        .with_context(|| format!("slot {}", saved.slot))?;
         Ok((!saved.matches_proof(&proof)).then_some(saved))
     };
     (stream::iter(saved_slots).map(check_slot))

@@ -32,6 +32,8 @@ pub struct ReceiptReport {
     pub void_count: usize,
     /// The number of other transfers, whose version 1 receipts prove only their inclusion.
     pub inclusion_only_count: usize,
+    /// The number of payments and markers whose only proof is void once its validator set has ended.
+    pub provisional_count: u64,
     /// The sum of the distinct payments.
     pub totals: Totals,
     /// Descriptions of the first payments and markers.
@@ -46,6 +48,8 @@ struct ProvedPayment {
     slot: Slot,
     timestamp_ms: u64,
     outcomes_root: Hash,
+    /// Whether only `f + 1` signatures in the file prove the slot.
+    is_provisional: bool,
 }
 
 /// The verified content of a receipts file.
@@ -122,6 +126,7 @@ fn build_report(
             report.repeat_count += 1;
             continue;
         }
+        report.provisional_count += u64::from(payment.is_provisional);
         file.included.remove(&payment.fingerprints.1);
         if let Some(marker) = transfer.get_marker() {
             report.marker_count += 1;
@@ -156,7 +161,7 @@ fn build_report(
 }
 
 fn verify_file(verifier: &ProofVerifier, path: &Path) -> Result<VerifiedFile> {
-    let (mut payments, mut included) = (Vec::new(), HashSet::new());
+    let (mut payments, mut included) = (Vec::<ProvedPayment>::new(), HashSet::new());
     let mut line_verifier = LineVerifier::new(verifier.get_genesis());
     for item in iter_complete_lines(File::open(path)?) {
         let (number, text) = item?;
@@ -173,6 +178,9 @@ fn verify_file(verifier: &ProofVerifier, path: &Path) -> Result<VerifiedFile> {
                 slot: receipt.header.slot,
                 timestamp_ms: receipt.header.timestamp_ms,
                 outcomes_root: *receipt.get_outcomes_root(),
+                // A slot of protocol version 1 has no other proof.
+                is_provisional: receipt.get_commitment().is_some()
+                    && !verifier.is_permanent(&receipt),
             });
         }
     }
@@ -181,5 +189,8 @@ fn verify_file(verifier: &ProofVerifier, path: &Path) -> Result<VerifiedFile> {
         "the file has no receipts"
     );
     line_verifier.finish_file(verifier)?;
+    for payment in &mut payments {
+        payment.is_provisional &= !line_verifier.has_anchor(payment.slot);
+    }
     Ok(VerifiedFile { payments, included })
 }

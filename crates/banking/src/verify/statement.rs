@@ -72,11 +72,11 @@ fn record_paid_slots(part: &StatementPart, paid_slots: &mut PaidSlots) {
     }
 }
 
-/// Returns the indices of the `rows` whose cancellation is proved. A certificate that may not look them up proves none.
+/// Returns the indices of the `rows` whose cancellation is proved.
 async fn find_cancelled_rows(
     client: &Client,
     rows: impl Iterator<Item = &Row>,
-) -> Result<HashSet<usize>> {
+) -> Result<HashSet<usize>, Error> {
     let mut indices = HashSet::new();
     let record_result = |index, result: PaymentResult| {
         if result.status == delmora_client::PaymentStatus::Cancelled {
@@ -84,13 +84,9 @@ async fn find_cancelled_rows(
         }
         Ok(())
     };
-    match client
-        .look_up_payments(rows.map(Row::to_payment), record_result)
+    (client.look_up_payments(rows.map(Row::to_payment), record_result))
         .await
-    {
-        Ok(()) | Err(Error::Unauthorized { .. }) => Ok(indices),
-        Err(error) => Err(error.into()),
-    }
+        .map(|()| indices)
 }
 
 /// What a saved statement proves.
@@ -131,8 +127,13 @@ impl StatementReport {
         let mut paid_slots = create_paid_slots(rows.iter().map(|(row, ..)| row));
         let client = network.start_client()?;
         let cancelled_indices = match has_first_slot {
-            true => find_cancelled_rows(&client, rows.iter().map(|(row, ..)| row)).await?,
-            false => HashSet::new(),
+            true => find_cancelled_rows(&client, rows.iter().map(|(row, ..)| row)).await,
+            false => Ok(HashSet::new()),
+        };
+        // A certificate that may not look the rows up can still read the statement.
+        let (cancelled_indices, result) = match cancelled_indices {
+            Err(error @ Error::Unauthorized { .. }) => (HashSet::new(), Err(error)),
+            indices => (indices?, Ok(())),
         };
         let range = Range {
             from_slot: Some(client.get_configuration().get_last_version_1_slot().next()),
@@ -159,7 +160,7 @@ impl StatementReport {
                 *status = PaymentStatus::NotPaidYet;
             }
         }
-        Ok(())
+        result.context("cannot look up whether the rows are cancelled")
     }
 
     /// Makes the unpaid rows `NotCovered` whose debtor has a gateway in `configuration`, and returns their

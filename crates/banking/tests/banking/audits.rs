@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use delmora_banking::export::{ExportFormat, export_blocks};
+use delmora_banking::positions::CyclePositions;
 use delmora_banking::range::Range;
 use delmora_banking::reconcile::{
     Reconciliation, reconcile_member, reconcile_range, reconcile_source,
 };
 use delmora_banking::time::TimeMs;
+use delmora_banking::verify::{FileComparison, audit_chains_with_files};
 use delmora_execution::MemoryLedger;
 use delmora_types::dealer::{DealtNetwork, deal_network};
-use delmora_types::settlement::{InitialCap, InitialSettlement};
+use delmora_types::settlement::{AgentAction, AgentRecord, InitialCap, InitialSettlement};
 use delmora_types::*;
 use rand::prelude::*;
 use tempfile::{NamedTempFile, TempDir};
@@ -76,8 +78,11 @@ impl Chain {
     }
 
     fn append_block(&mut self, transfers: &[Transfer], delay_ms: u64) {
+        self.append_batches(Vec::from_iter(Batch::from_transfers(transfers)), delay_ms);
+    }
+
+    fn append_batches(&mut self, batches: Vec<Batch>, delay_ms: u64) {
         let (state, view) = (&self.ledger.state, View(0));
-        let batches = Vec::from_iter(Batch::from_transfers(transfers));
         let slot = state.get_link().slot.next();
         let manifest = Manifest::new(
             slot,
@@ -465,5 +470,78 @@ async fn an_export_yields_the_totals_of_the_validators_or_an_error() {
     assert_error(
         reconcile_text(&Chain::new(4).keys.genesis, &export, part),
         "does not belong to network_id",
+    );
+}
+
+/// Returns the positions of all members at the tip of `chain`.
+fn build_positions(chain: &Chain) -> CyclePositions {
+    let slot_proof = chain.keys.prove_slot(chain.blocks.last().unwrap());
+    let proof = api::AllAccountsProof::new(&chain.ledger.state, slot_proof).unwrap();
+    let line = serde_json::json!({"positions_version": 1, "cycle": 1, "proof": {"all": proof}});
+    serde_json::from_str(&line.to_string()).unwrap()
+}
+
+/// Returns a chain in which member 0 pays `amount_minor`, and cycle 1 closes after slot 2.
+fn close_first_cycle(amount_minor: u64) -> Chain {
+    let mut chain = Chain::new(4);
+    chain.append_block(
+        &[chain.sign_payment(0, 1, amount_minor, chain.get_time_ms())],
+        0,
+    );
+    let record = AgentRecord {
+        number: 1,
+        expires_at_ms: chain.get_time_ms() + 1_000,
+        action: AgentAction::CloseCycle { cycle: 1 },
+    };
+    let message = record.build_message(&chain.keys.genesis.get_network_id());
+    let signature = SecretKey::from_seed([7; 32]).sign(&message);
+    let batch = governance::GovernanceRecord::Settlement { record, signature }.to_batch();
+    chain.append_batches(vec![batch], 0);
+    chain
+}
+
+/// KB866.
+#[test]
+fn positions_are_compared_with_blocks_and_with_positions_of_another_slot() {
+    let ([mut chain, abandoned], path) = ([5, 6].map(close_first_cycle), "first".as_ref());
+    let [earlier, void] = [&chain, &abandoned].map(build_positions);
+    chain.append_block(&[chain.sign_payment(0, 2, 1, chain.get_time_ms())], 0);
+    let later = build_positions(&chain);
+    let compare_files = |files: &[&CyclePositions], sources| {
+        let mut comparison = FileComparison::default();
+        (files.iter()).try_for_each(|positions| comparison.add_positions(path, positions))?;
+        let verifier = create_verifier(&chain.keys.genesis);
+        audit_chains_with_files(&verifier, sources, None, &mut comparison)?;
+        anyhow::Ok(comparison.list_uncompared_files().len())
+    };
+    let open_archive = || vec![chain.open_archive(|_| Ok(()))];
+    assert_eq!(
+        compare_files(&[&earlier, &later], open_archive()).unwrap(),
+        0
+    );
+    assert_eq!(compare_files(&[&earlier, &later], vec![]).unwrap(), 2);
+    for (result, expected) in [
+        (
+            compare_files(&[&void], open_archive()),
+            "slot 2: data has chain hash",
+        ),
+        (
+            compare_files(&[&void, &later], vec![]),
+            "cycle 1: first and first have different",
+        ),
+    ] {
+        assert_error(result.map_err(|error| error.to_string()), expected);
+    }
+}
+
+/// KB868.
+#[test]
+fn positions_name_the_counted_currencies_also_while_caps_are_enforced() {
+    let description = build_positions(&close_first_cycle(5))
+        .describe_coverage()
+        .unwrap();
+    assert!(
+        description.contains("only payments in [EUR] are counted"),
+        "{description}"
     );
 }

@@ -43,23 +43,17 @@ fn collect_payments(bytes: &[u8], has_ids: bool) -> anyhow::Result<BTreeSet<Vec<
     ))
 }
 
-/// Checks each prefix of `text`, as UTF-8 and UTF-16, except those that end inside an escaped quotation mark of CSV.
+/// Checks each prefix of `text`, as UTF-8 and UTF-16.
 fn check_prefixes(text: &str, has_ids: bool) -> Result<(), TestCaseError> {
     let encode_utf_16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
-    for (bytes, mark) in [
-        (text.as_bytes().to_vec(), b"\"".to_vec()),
-        (
-            encode_utf_16(&format!("\u{feff}{text}")),
-            encode_utf_16("\""),
-        ),
+    for bytes in [
+        text.as_bytes().to_vec(),
+        encode_utf_16(&format!("\u{feff}{text}")),
     ] {
         let expected = collect_payments(&bytes, has_ids)
             .map_err(|error| TestCaseError::reject(error.to_string()))?;
         for length in 0..bytes.len() {
-            let (prefix, rest) = bytes.split_at(length);
-            let is_in_escape =
-                !text.starts_with('{') && prefix.ends_with(&mark) && rest.starts_with(&mark);
-            if !is_in_escape && let Ok(payments) = collect_payments(prefix, has_ids) {
+            if let Ok(payments) = collect_payments(&bytes[..length], has_ids) {
                 prop_assert!(payments.is_subset(&expected), "{length} bytes of {text:?}");
             }
         }
@@ -131,8 +125,6 @@ fn a_file_without_a_final_newline_needs_a_delimited_last_value() {
     for text in [
         "id,creditor_member,amount,currency\nA,1,5,EUR",
         "id,creditor_member,currency,amount\nA,1,EUR,\"5\"",
-        "id,creditor_member,amount,currency,remittance\nA,1,5,EUR,\"Rent\"",
-        "id,creditor_member,amount,currency,remittance\nA, 1, 5, EUR, \"Rent\"",
         "id,creditor_member,amount,currency,remittance,\nA,1,5,EUR,Rent,",
         "id,creditor_member,amount,currency,remittance\nA,1,5,EUR,Rent\n,,,,",
     ] {
@@ -143,7 +135,7 @@ fn a_file_without_a_final_newline_needs_a_delimited_last_value() {
         expected_row_count: Some(1),
         ..get_default_options()
     };
-    for last_value in ["Rent", "", "27\""] {
+    for last_value in ["Rent", "", "27\"", "\"Order \"", " \"Rent\""] {
         let text = format!("id,creditor_member,amount,currency,remittance\nA,1,5,EUR,{last_value}");
         let error = parse_rows(&text, &options).unwrap_err();
         assert!(error.contains("the file may be cut"), "{error}");

@@ -1,11 +1,13 @@
 //! Transfer files, and the banking commands against a mock network.
 
+mod aliases;
 mod audits;
 mod batches;
 mod chain_model;
 mod chains;
 mod cut_files;
 mod dates;
+mod faulty_reads;
 mod files;
 mod fixture;
 mod misreads;

@@ -92,7 +92,7 @@ fn text_after_a_closing_quotation_mark_is_refused() {
         &format!("{header}A,1,5,EUR,\"x\nB,\t1,\t5,EUR,y\"\n"),
         "what looks like another row",
     );
-    let text = format!("{header}\n\"A\"\"e\" ,\"1\",\"12 \",EUR,27\" écran\nB,1,5,EUR,\"\"");
+    let text = format!("{header}\n\"A\"\"e\" ,\"1\",\"12 \",EUR,27\" écran\nB,1,5,EUR,\"\"\n");
     assert_eq!(parse_amounts(&text), Ok(vec![1200, 500]));
 }
 
@@ -382,6 +382,55 @@ fn an_unquoted_comma_and_space_in_an_account_is_refused_in_a_row_without_its_las
         "A,\"1\", EUR, 12.00, FR76, rent",
     ] {
         parse_amounts(&format!("{ACCOUNT_HEADER}\n{row}\n")).unwrap();
+    }
+}
+
+/// KB42.
+#[test]
+fn another_unquoted_delimiter_and_space_is_refused_in_a_row_without_its_last_field() {
+    for delimiter in [";", "|"] {
+        let text = format!("{ACCOUNT_HEADER}\nA,1,EUR,12.00,Smith, John\n");
+        assert_refused(
+            &text.replace(',', delimiter),
+            "may be one value or two fields",
+        );
+    }
+}
+
+/// KB42. The account `Smith` with the remittance `John` has the same bytes.
+#[test]
+#[should_panic = "the shifted row is accepted"]
+fn an_unquoted_comma_in_an_account_is_refused_in_a_row_without_its_last_field() {
+    let text = format!("{ACCOUNT_HEADER}\nA,1,EUR,12.00,Smith,John\n");
+    assert!(parse_amounts(&text).is_err(), "the shifted row is accepted");
+}
+
+/// KB890.
+#[test]
+fn a_row_that_may_be_commented_out_is_refused() {
+    let format_file = |first, second| {
+        format!("id,creditor_member,amount,currency\n{first},1,5,EUR\n{second},1,6,EUR\n")
+    };
+    for (first, second) in [
+        ("#INV-1", "INV-2"),
+        (" # INV-1", "INV-2"),
+        ("//INV-1", "INV-2"),
+        ("#\"INV-1\"", "\"INV-2\""),
+        ("##1001", "#1002"),
+    ] {
+        let text = format_file(first, second);
+        assert_refused(&text, "line 2: the row may be commented out");
+        parse_rows(&text, &get_lookup_options()).unwrap();
+    }
+    for (first, second) in [
+        ("#1001", "#1002"),
+        ("\"#1001\"", "INV-2"),
+        ("\"#1001\"", "#1002"),
+    ] {
+        assert_eq!(
+            parse_amounts(&format_file(first, second)),
+            Ok(vec![500, 600])
+        );
     }
 }
 

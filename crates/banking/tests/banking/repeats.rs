@@ -362,7 +362,11 @@ async fn a_row_beyond_the_quota_is_open_and_can_be_cancelled() {
             .await,
         &[(Finalized, 1)],
     );
-    assert_counts(fixture.cancel_text(RENT, 0).await, &[(Cancelled, 1)]);
+    // The dated id derives from `RENT`, so only the UUID of that reference names the open row alone (KB515).
+    assert_counts(fixture.cancel_text(RENT, 0).await, &[(Rejected, 1)]);
+    let id = uuid::Uuid::from_bytes(fixture.parse_rows(RENT, 0, None)[0].get_key().id);
+    let text = RENT.replace("RENT", &id.to_string());
+    assert_counts(fixture.cancel_text(&text, 0).await, &[(Cancelled, 1)]);
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ use delmora_types::governance::ConfigurationProof;
 use delmora_types::{FinalizedBlock, Signature, Slot, TransferBody};
 use tempfile::NamedTempFile;
 
+use super::settlement::finalize_rows;
 use super::*;
 
 fn get_sample_path(name: &str) -> PathBuf {
@@ -475,4 +476,44 @@ async fn a_follower_stops_before_any_validator_has_answered() {
         .await
         .unwrap();
     assert_eq!(output, b"{\"slot\":null}\n{\"start\":null}\n");
+}
+
+/// Returns the receipt of a new payment, which has `f + 1` signatures, as a file without anchors.
+async fn write_provisional_receipt(mock: &MockNetwork) -> NamedTempFile {
+    let block = finalize_rows(mock, &["A,0,1,5,EUR,"]).await;
+    let paths = delmora_types::ReceiptBuilder::new(&block)
+        .build_paths(0)
+        .unwrap();
+    let receipt = paths.into_receipt(mock.keys.prove_slot(&block));
+    let transfer = block.iter_outcomes().next().unwrap().0.to_transfer();
+    let line = serde_json::json!({"version": 2, "transfer": transfer, "receipt": receipt});
+    write_file(format!("{line}\n"))
+}
+
+/// KB12.
+#[tokio::test]
+async fn a_receipt_is_reported_as_provisional_until_its_file_has_an_anchor() {
+    let (mock, network) = start_network().await;
+    let file = write_provisional_receipt(&mock).await;
+    let verify_file = || verify_receipts(&network.verifier, file.path(), None).unwrap();
+    assert_eq!(verify_file().provisional_count, 1);
+    let text = std::fs::read_to_string(&file).unwrap();
+    let line: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let slot = Slot(line["receipt"]["header"]["slot"].as_u64().unwrap());
+    (delmora_banking::receipt_file::anchor_receipts(&network, file.path(), &[slot].into()).await)
+        .unwrap();
+    assert_eq!(verify_file().provisional_count, 0);
+}
+
+/// KB12. A writer that is killed before a quorum has executed the slot has no other proof to save.
+#[tokio::test]
+#[should_panic = "a change of the set voids the receipt"]
+async fn the_first_receipt_of_a_payment_outlasts_its_validator_set() {
+    let (mock, network) = start_network().await;
+    let file = write_provisional_receipt(&mock).await;
+    let report = verify_receipts(&network.verifier, file.path(), None).unwrap();
+    assert!(
+        report.provisional_count == 0,
+        "a change of the set voids the receipt"
+    );
 }

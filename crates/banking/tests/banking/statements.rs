@@ -426,3 +426,22 @@ async fn a_slot_above_the_tip_is_void_only_if_the_tip_is_stamped_later() {
         assert!(error.to_string().contains(expected), "{error:#}");
     }
 }
+
+/// KB717.
+#[tokio::test]
+async fn a_start_frame_with_the_proof_of_a_later_slot_is_refused() {
+    let (mock, network, slots) = start_chain().await;
+    let range = Range {
+        from_time: Some(get_time(&mock, slots[0]).await),
+        to_slot: Some(slots[2]),
+        ..Range::default()
+    };
+    let read_times = async || {
+        let text = export_text(&network, range, ExportFormat::JsonLines).await;
+        verify_text(&mock, &text, &[])
+            .map(|report| (report.covers_time_range(), report.boundary_slots))
+    };
+    let expected = read_times().await.unwrap();
+    mock.set_behavior(0, Behavior::LateStartProofs);
+    assert_eq!(read_times().await, Ok(expected));
+}

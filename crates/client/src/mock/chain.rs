@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use delmora_execution::MemoryLedger;
@@ -12,9 +12,10 @@ use delmora_types::dealer::DealtNetwork;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
-    ChainProof, Checkpoint, CommitCertificate, Configuration, FinalizedBlock, Hash, Manifest,
-    Outcome, ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex, View,
-    build_attestation_message, build_checkpoint_message, build_commit_message,
+    ChainProof, Checkpoint, CommitCertificate, Configuration, ExecutionProof, FinalizedBlock, Hash,
+    Manifest, Outcome, ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex,
+    View, build_attestation_message, build_checkpoint_message, build_commit_message,
+    build_execution_message,
 };
 use parking_lot::Mutex;
 
@@ -41,6 +42,10 @@ pub(super) struct Chain {
     pub state: Mutex<State>,
     /// How far block timestamps are behind the clock.
     pub lag_ms: AtomicU64,
+    /// How far they are ahead of it.
+    pub lead_ms: AtomicU64,
+    /// Whether the receipts of blocks that are stamped in the past lack the votes of a quorum, as fresh ones do.
+    pub withholds_quorum: AtomicBool,
 }
 
 impl Chain {
@@ -62,6 +67,8 @@ impl Chain {
             keys,
             state: Mutex::new(state),
             lag_ms: AtomicU64::default(),
+            lead_ms: AtomicU64::default(),
+            withholds_quorum: AtomicBool::default(),
         }
     }
 
@@ -113,7 +120,9 @@ impl Chain {
         state
             .statement_trees
             .push(state.ledger.state.get_statements().clone());
-        let results = build_results(&self.keys, &finalized);
+        let has_quorum = self.lag_ms.load(Ordering::Relaxed) > 0
+            && !self.withholds_quorum.load(Ordering::Relaxed);
+        let results = build_results(&self.keys, &finalized, has_quorum);
         for ((transfer, outcome), result) in finalized.iter_outcomes().zip(results) {
             let is_used = outcome.uses_id();
             state
@@ -136,7 +145,8 @@ impl Chain {
         signer_count: usize,
     ) -> CertifiedBlock {
         let digests = batches.iter().map(Batch::get_digest).collect();
-        let timestamp_ms = get_unix_time_ms() - self.lag_ms.load(Ordering::Relaxed);
+        let timestamp_ms = get_unix_time_ms() + self.lead_ms.load(Ordering::Relaxed)
+            - self.lag_ms.load(Ordering::Relaxed);
         let manifest = Manifest::new(slot, ValidatorIndex(0), timestamp_ms, anchor, digests)
             .expect("there are few batches");
         let (view, block_hash) = (View(0), manifest.get_block_hash());
@@ -214,12 +224,22 @@ impl Chain {
     }
 }
 
-/// Returns a `finalized` result for every transfer of `finalized`.
+/// Returns a `finalized` result for every transfer of `finalized`, with the execution votes of a quorum or of `f + 1`.
 pub(super) fn build_results(
     keys: &DealtNetwork,
     finalized: &FinalizedBlock,
+    has_quorum: bool,
 ) -> Vec<TransferResult> {
-    let (builder, slot_proof) = (ReceiptBuilder::new(finalized), keys.prove_slot(finalized));
+    let (builder, mut slot_proof) = (ReceiptBuilder::new(finalized), keys.prove_slot(finalized));
+    if let ExecutionProof::Votes { signatures, .. } = &mut Arc::make_mut(&mut slot_proof).execution
+        && has_quorum
+    {
+        let (link, block_hash) = (finalized.link, finalized.block.get_block_hash());
+        let network_id = keys.genesis.get_network_id();
+        let message =
+            build_execution_message(&network_id, link.slot, &block_hash, &link.chain_hash);
+        *signatures = keys.sign_message(&message, keys.genesis.get_quorum());
+    }
     let results = finalized
         .block
         .iter_transfers()

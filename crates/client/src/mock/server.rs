@@ -206,7 +206,7 @@ impl Validator {
 
     fn encode_status(&self, behavior: Behavior) -> Vec<u8> {
         let finalized_slot = match behavior {
-            Behavior::CutOff(slot) => slot,
+            Behavior::CutOff(slot) | Behavior::DeniedLag(slot) => slot,
             Behavior::InflatedSlot => Slot(get_unix_time_ms()),
             _ => self.chain.get_finalized_slot(),
         };
@@ -218,7 +218,12 @@ impl Validator {
         let peers = (0..self.chain.keys.genesis.get_validator_count() as u16).map(ValidatorIndex);
         let health = Health {
             network_slot: finalized_slot,
-            stall_ms: 60_000 * u64::from(is_cut_off || self.chain.state.lock().is_halted),
+            stall_ms: 60_000
+                * u64::from(
+                    is_cut_off
+                        || matches!(behavior, Behavior::DeniedLag(_))
+                        || self.chain.state.lock().is_halted,
+                ),
             unresponsive: Vec::from_iter(peers.filter(|peer| is_cut_off && *peer != self.index)),
             ..Health::default()
         };

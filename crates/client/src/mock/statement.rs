@@ -88,7 +88,10 @@ impl Validator {
             let (previous, _) = self
                 .wait_for_block(slot.saturating_sub(1).max(Slot(1)))
                 .await;
-            let slot_proof = self.chain.keys.prove_slot(&previous);
+            let slot_proof = match behavior {
+                Behavior::LateStartProofs => slot_proof.clone(),
+                _ => self.chain.keys.prove_slot(&previous),
+            };
             frames.push(StatementFrame::Start(StatementStart {
                 version: StatementStart::VERSION,
                 range,

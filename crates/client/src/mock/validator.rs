@@ -46,6 +46,8 @@ pub enum Behavior {
     Unavailable,
     /// Answers, but finalizes nothing after this slot and forwards no transfer.
     CutOff(Slot),
+    /// Finalizes nothing after this slot, and states that the whole chain is halted there.
+    DeniedLag(Slot),
     /// Follows the chain, but forwards no transfer.
     Withholding,
     /// Gives every transfer this status, without a receipt.
@@ -85,6 +87,8 @@ pub enum Behavior {
     FalseAmounts,
     /// Replaces the transfers of statements by their steps.
     WithheldEntries,
+    /// Starts statements with the proof of their first slot, in place of the one before.
+    LateStartProofs,
     /// Sends statements without their proofs.
     WithheldProofs,
     /// States an ever increasing finalized slot far beyond the chain.
@@ -142,7 +146,9 @@ impl Validator {
     pub fn get_block(&self, slot: Slot, behavior: Behavior) -> Option<FinalizedBlock> {
         let mut block = self.chain.get_block(slot)?;
         match behavior {
-            Behavior::CutOff(last_slot) if slot > last_slot => return None,
+            Behavior::CutOff(last_slot) | Behavior::DeniedLag(last_slot) if slot > last_slot => {
+                return None;
+            }
             Behavior::ShortCertificates => {
                 let signatures = block
                     .certificate

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use delmora_banking::error::Inconclusive;
 use delmora_banking::network::Network;
 use delmora_banking::verify::{
     SavedSlot, confirm_chain_hashes, confirm_outcomes_roots, confirm_saved_slots,
@@ -12,7 +13,7 @@ use delmora_banking::verify::{
 use delmora_client::ProofVerifier;
 use delmora_types::MemberId;
 
-use super::{OfflineArguments, run_until_interrupt};
+use super::{OfflineArguments, run_until_interrupt, update_configuration};
 
 /// Verifies saved files offline, and asks validators about what their signatures do not prove.
 pub struct FileVerifier {
@@ -23,11 +24,18 @@ pub struct FileVerifier {
 }
 
 impl FileVerifier {
-    pub fn new(offline: OfflineArguments) -> Result<Self> {
+    /// Nothing verifies until proofs lead to `trusted_configuration`, and a file may precede it. So those
+    /// proofs are fetched first, unless the caller `has_own_proofs`.
+    pub fn new(offline: OfflineArguments, has_own_proofs: bool) -> Result<Self> {
         let network = OnceCell::new();
         let verifier = match offline.network.config {
             Some(_) => {
                 let loaded = offline.network.load_network()?;
+                let trusted_number = loaded.verifier.get_history().get_trusted().number;
+                if !has_own_proofs && loaded.get_configuration().get_number() < trusted_number {
+                    update_configuration(&loaded)
+                        .context("the proof of trusted_configuration is not stored")?;
+                }
                 network.get_or_init(|| loaded).verifier.clone()
             }
             None => offline.load_verifier()?,
@@ -66,7 +74,9 @@ impl FileVerifier {
         );
         ensure!(
             self.offline.genesis.is_none(),
-            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the proofs with which such receipts verify offline"
+            Inconclusive(format!(
+                "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the proofs with which such receipts verify offline"
+            ))
         );
         let confirm_hashes = || {
             let network = self.load_network()?;

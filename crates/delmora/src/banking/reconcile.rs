@@ -207,6 +207,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         options: InputOptions {
             is_comparison: true,
             includes_incoming: arguments.incoming,
+            accepts_unknown_members: arguments.path.is_some(),
             ..arguments.input.into_member_options(None)
         },
         output_path: arguments.output,
@@ -215,7 +216,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     request.create_output()?;
     let result = match &arguments.path {
         Some(path) => {
-            let files = FileVerifier::new(arguments.offline)?;
+            let files = FileVerifier::new(arguments.offline, path.is_dir())?;
             read_offline(request, &files, (path, arguments.cold_store.as_ref()))
         }
         None => read_from_validators(request, &arguments.offline.network),

@@ -134,7 +134,7 @@ pub fn run_command(command: Command) -> Result<()> {
             Command::Migrate(arguments) => run_migrate(arguments).await.map(|()| None),
         }
     };
-    let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))
+    let summary = run_until_interrupt(work, "interrupted")
         .map_err(|error| OutcomeOpen("the command failed".into()).mark_error(error))?;
     let Some((summary, network)) = summary else {
         return Ok(());

@@ -6,13 +6,14 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Arg, Args};
+use delmora_banking::error::Inconclusive;
 use delmora_banking::export::ExportFormat;
 use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::positions::CyclePositions;
 use delmora_banking::verify::{
-    ChainSource, PaymentStatus, ReplayMode, SavedFile, SavedFileKind, SavedSlot, StatementReport,
-    audit_chains, confirm_receipts, verify_receipts, verify_statement,
+    ChainSource, FileComparison, PaymentStatus, ReplayMode, SavedFile, SavedFileKind, SavedSlot,
+    StatementReport, audit_chains_with_files, confirm_receipts, verify_receipts, verify_statement,
 };
 use delmora_types::{Genesis, print_diagnostic, print_line};
 
@@ -139,7 +140,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.paths.is_empty() && arguments.receipts.is_none() {
         return print_validator_checks(&arguments.offline.network);
     }
-    let files = &FileVerifier::new(arguments.offline)?;
+    let files = &FileVerifier::new(arguments.offline, false)?;
     if let Some(path) = arguments.receipts {
         return print_receipt_report(files, &path, arguments.output.as_deref());
     }
@@ -169,7 +170,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             path.display()
         );
     }
-    (positions.into_iter()).try_for_each(|file| print_positions_report(files, file))?;
+    let positions = (positions.into_iter())
+        .map(|file| Ok((file.path.clone(), verify_positions(files, file)?)))
+        .collect::<Result<Vec<_>>>()?;
     let statement_reports = (statements.into_iter())
         .map(|file| {
             Ok((
@@ -184,9 +187,19 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         true => ReplayMode::Outcomes,
         false => ReplayMode::OutcomesAndSignatures,
     });
-    let reports = audit_chains(&files.verifier, chains, replay_mode)?;
+    let mut comparison = FileComparison::default();
+    for (path, positions) in &positions {
+        comparison.add_positions(path, positions)?;
+    }
+    for (path, report) in &statement_reports {
+        comparison.add_slots(path, &report.boundary_slots)?;
+    }
+    let reports = audit_chains_with_files(&files.verifier, chains, replay_mode, &mut comparison)?;
     files.confirm_ended_sets()?;
     let has_config = files.offline.network.config.is_some();
+    for (path, positions) in &positions {
+        print_positions_report(files, path, positions)?;
+    }
     for (path, report) in &statement_reports {
         if has_config {
             files.confirm_chain(path, &report.boundary_slots)?;
@@ -215,17 +228,38 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             }
         }
     }
-    if paths.len() > 1 {
-        print_line!("all {} agree in the slots that they share", paths.len());
+    let path_count = arguments.paths.len() - empty_exports.len();
+    if path_count > 1 {
+        let uncompared = comparison.list_uncompared_files();
+        for (path, slot) in &uncompared {
+            print_line!(
+                "{}: NOT COMPARED through its last slot {slot}, which no other path has",
+                path.display()
+            );
+        }
+        match path_count - uncompared.len() {
+            0 | 1 => {}
+            count if count == path_count => {
+                print_line!("all {count} agree in the slots that they share")
+            }
+            count => print_line!("the other {count} agree in the slots that they share"),
+        }
     }
     Ok(())
 }
 
-fn print_positions_report(files: &FileVerifier, file: SavedFile) -> Result<()> {
-    let path = &file.path.clone();
-    let positions = CyclePositions::verify_file(&files.verifier, file)
+fn verify_positions(files: &FileVerifier, file: SavedFile) -> Result<CyclePositions> {
+    let name = file.path.display().to_string();
+    CyclePositions::verify_file(&files.verifier, file)
         .and_then(|positions| files.confirm_ended_sets().map(|()| positions))
-        .with_context(|| path.display().to_string())?;
+        .context(name)
+}
+
+fn print_positions_report(
+    files: &FileVerifier,
+    path: &Path,
+    positions: &CyclePositions,
+) -> Result<()> {
     if files.offline.network.config.is_some() {
         files.confirm_chain(
             path,
@@ -306,8 +340,8 @@ fn print_unpaid_report(
     }
     report.write_csv(std::io::stdout())?;
     if let Err(error) = extension {
-        // No repeat can succeed if a row is `paid` or `not_covered`.
-        if report.rows.iter().all(|row| row.1.is_unpaid()) {
+        // A repeat can prove a `not_covered` row unpaid if it is cancelled, but never a `paid` one.
+        if report.rows.iter().all(|row| row.1 != PaymentStatus::Paid) {
             return Err(error);
         }
         print_diagnostic!("{error:#}");
@@ -361,9 +395,17 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
     }
     let (name, count) = (path.display(), report.inclusion_only_count);
     print_line!("{name}: valid receipts: {}", report.transfer_count);
+    if report.provisional_count > 0 {
+        print_diagnostic!(
+            "warning: {} receipts are provisional, and verify offline only until the validator set changes; `delmora transfer status FILE --receipts FILE` makes them permanent",
+            report.provisional_count
+        );
+    }
     ensure!(
         count == 0,
-        "{name}: {count} transfers have version 1 receipts, which prove inclusion only, not that they took effect; replace them with `delmora transfer status {name} --receipts {name}`"
+        Inconclusive(format!(
+            "{name}: {count} transfers have version 1 receipts, which prove inclusion only, not that they took effect; replace them with `delmora transfer status {name} --receipts {name}`"
+        ))
     );
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use delmora_banking::error::Inconclusive;
 use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
@@ -274,8 +275,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
     let build_proposal = async {
         let client = network.start_client()?;
-        let status =
-            (super::show::fetch_checked_status(&client).await?).map_err(anyhow::Error::msg)?;
+        let status = (super::show::fetch_checked_status(&client).await?)
+            .map_err(|dissent| anyhow::Error::msg(Inconclusive(dissent)))?;
         let configuration = client.get_configuration();
         let expires_at_ms = get_unix_time_ms() + arguments.valid_hours * HOUR_MS;
         let number = status.next_change_number;

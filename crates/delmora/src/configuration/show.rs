@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use delmora_banking::error::Inconclusive;
 use delmora_banking::settlement::describe_terms;
 use delmora_ceremony::describe_location;
 use delmora_client::Client;
@@ -99,7 +100,9 @@ async fn require_stated_proofs(client: &Client, status: &ChangeStatus) -> Result
         let number = client.fetch_configuration().await?.get_number();
         ensure!(
             number >= expected,
-            "the validators state that configuration {expected} is in force, but their proofs end at configuration {number}; list a validator that has the later proofs"
+            Inconclusive(format!(
+                "the validators state that configuration {expected} is in force, but their proofs end at configuration {number}; list a validator that has the later proofs"
+            ))
         );
     }
     Ok(())

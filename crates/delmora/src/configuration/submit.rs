@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use delmora_banking::error::Inconclusive;
 use delmora_banking::network::Network;
 use delmora_ceremony::{Proposal, check_address, describe_change};
 use delmora_client::{Activation, Client};
@@ -243,10 +244,10 @@ fn print_activations(
     let work = async {
         let result = tokio::time::timeout(timeout, submit(network.start_client()?)).await;
         result.ok().with_context(|| {
-            format!(
+            Inconclusive(format!(
                 "no proof within --timeout {}, as in a halt or if all listed validators lag: {RETRY_HINT}",
                 timeout.as_secs()
-            )
+            ))
         })?
     };
     let activations = run_until_interrupt(work, format!("interrupted: {RETRY_HINT}"))?;

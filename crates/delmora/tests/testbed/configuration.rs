@@ -165,6 +165,20 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
         assert_prints(path, "verify joined.jsonl --genesis genesis.json", expected);
     }
 
+    // KB619. The state directory of this run is empty, and only the export has member 7.
+    run_successfully(
+        path,
+        "blocks --output joined-blocks.jsonl --config member.toml",
+    );
+    run_successfully(path, "statement --output sent.csv --config member.toml");
+    let compare = "reconcile joined-blocks.jsonl --compare sent.csv --member 0 --incoming --genesis genesis.json";
+    let mut command = build_command(path, compare);
+    let output = command
+        .env("XDG_STATE_HOME", path.join("empty-home"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+
     // Another spelling of the same address keeps the validator reachable.
     let address = network.keys.genesis.get_validators()[3]
         .address
@@ -491,7 +505,7 @@ fn assert_ended_set_is_confirmed(path: &Path) {
     let output = verify_offline("unanchored.jsonl");
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(
-        !output.status.success() && stderr.contains("set that has ended"),
+        output.status.code() == Some(3) && stderr.contains("set that has ended"),
         "{stderr}"
     );
     for file in ["refreshed.jsonl", "unanchored.jsonl"] {
@@ -554,10 +568,20 @@ fn assert_trusted_configuration_is_required(path: &Path) {
         ("3", "end at configuration 2"),
     ] {
         write_config(&setting.replace("number = 2", &format!("number = {number}")));
-        assert_fails_with(path, show, expected);
+        assert_inconclusive(path, show, expected);
         assert!(!path.join("trusting-state/configurations").exists());
     }
     write_config(setting);
+    // KB617. The first lines of these files precede the trusted configuration.
+    for command in [
+        "verify --receipts receipts.jsonl",
+        "verify stopped-statement.jsonl",
+        "verify stopped-blocks.jsonl",
+        "reconcile stopped-blocks.jsonl",
+    ] {
+        run_successfully(path, &format!("{command} --config trusting.toml"));
+        fs::remove_dir_all(path.join("trusting-state")).unwrap();
+    }
     assert_prints(
         path,
         "transfer status receipts.jsonl --config trusting.toml",

@@ -109,7 +109,7 @@ fn one_current_validator_suffices_and_a_stale_suspension_is_no_success() {
     std::fs::copy(path.join("member-key.json"), path.join("stale-key.json")).unwrap();
     write_client_config(path, "stale", &[(2, &stale), (3, &stale)]);
     let suspend = SUSPEND.replace("member.toml", "stale.toml --timeout 2");
-    assert_fails_with(path, &suspend, "validators lag");
+    assert_inconclusive(path, &suspend, "validators lag");
 
     write_client_config(path, "member", &[(2, &stale), (3, &stale), (0, healthy)]);
     assert_prints(
@@ -161,12 +161,12 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
     let propose = "configuration propose --suspend-member 0 --config member.toml";
     let liar = execute_change("size", "--max-block-bytes 1000000", 1);
     // The one plausible status may be false too, so it needs its proof (T2).
-    assert_fails_with(path, propose, "change number is not confirmed");
+    assert_inconclusive(path, propose, "change number is not confirmed");
     write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
     assert_prints(path, propose, "wrote change-2.json");
     // No configuration distinguishes this change from the member's own suspension.
     execute_change("suspension", "--suspend-member 1", 2);
-    assert_fails_with(path, propose, "change number is not confirmed");
+    assert_inconclusive(path, propose, "change number is not confirmed");
     let shown = run_successfully(path, "configuration show --config member.toml");
     assert!(
         shown.contains("configuration 2,") && !shown.contains("next change"),
@@ -205,7 +205,7 @@ fn the_only_listed_validator_cannot_state_the_change_number_without_a_proof() {
     let liar = start_stale_endpoint(&runtime, healthy, &overrides);
     let propose = "configuration propose --suspend-member 0 --config member.toml";
     write_client_config(path, "member", &[(3, &liar)]);
-    assert_fails_with(path, propose, "change number is not confirmed");
+    assert_inconclusive(path, propose, "change number is not confirmed");
     write_client_config(path, "member", &[(0, healthy)]);
     assert_prints(path, propose, "wrote change-1.json");
 }
@@ -244,7 +244,7 @@ fn the_schedule_of_an_earlier_slot_proves_no_change_number() {
     let honest = start_stale_endpoint(&runtime, healthy, &overrides[1..]);
     let propose = "configuration propose --suspend-member 0 --config member.toml";
     write_client_config(path, "member", &[(3, &liar), (0, &honest)]);
-    assert_fails_with(path, propose, "change number is not confirmed");
+    assert_inconclusive(path, propose, "change number is not confirmed");
     write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
     assert_prints(path, propose, "wrote change-2.json");
 }
@@ -369,6 +369,6 @@ fn a_configuration_whose_successor_has_lost_its_proof_is_not_shown() {
     write_client_config(path, "member", &[(0, &endpoint)]);
     for command in ["show", "propose --suspend-member 0"] {
         let arguments = format!("configuration {command} --config member.toml");
-        assert_fails_with(path, &arguments, "proofs end at configuration 0");
+        assert_inconclusive(path, &arguments, "proofs end at configuration 0");
     }
 }

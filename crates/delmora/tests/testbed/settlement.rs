@@ -225,6 +225,24 @@ fn cycles_close_under_load_and_kills_and_their_positions_equal_the_blocks() {
     run_successfully(directory, &format!("blocks --to {to} --output cycle.jsonl"));
     let third = run_successfully(directory, "positions --cycle 3");
 
+    let cancel = "transfer cancel --id UNPAID";
+    std::fs::write(
+        directory.join("unpaid.csv"),
+        "id,creditor_member,amount,currency\nUNPAID,1,5,EUR\n",
+    )
+    .unwrap();
+    run_successfully(directory, cancel);
+    run_successfully(directory, "statement --output statement.jsonl");
+    let date = jiff::Timestamp::now().strftime("%Y-%m-%d");
+    let verify_unpaid = format!("verify statement.jsonl --unpaid unpaid.csv --date {date}");
+    run_successfully(directory, &verify_unpaid);
+    // KB866.
+    let compared = run_successfully(directory, "verify statement.jsonl cycle.jsonl");
+    assert!(
+        compared.contains("statement.jsonl: NOT COMPARED") && !compared.contains("agree"),
+        "{compared}"
+    );
+
     // The chain halts.
     (list_pids(&devnet)[1..3].iter()).for_each(|pid| send_signal(*pid, Signal::SIGKILL));
     for arguments in [
@@ -241,5 +259,53 @@ fn cycles_close_under_load_and_kills_and_their_positions_equal_the_blocks() {
     run_successfully(directory, "positions --cycle 2 --member 1 --timeout 10");
     let open = build_command(directory, "positions --cycle 4 --timeout 3").output();
     assert_eq!(open.unwrap().status.code(), Some(3));
+    // KB620.
+    for arguments in [&verify_unpaid, "blocks --to 999999"] {
+        let output = build_command(directory, &format!("{arguments} --timeout 2")).output();
+        assert_eq!(output.unwrap().status.code(), Some(3), "{arguments}");
+    }
     run_successfully(directory, "verify devnet/validator-1/data --replay");
+}
+
+/// KB865. The settlement and the next close share a period, so no stored state shows cycle 1 as settled.
+#[test]
+fn a_settled_cycle_is_never_shown_as_closed() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let (_devnet, _) = start_devnet(directory, "--members 3 --net-debit-cap EUR=100.00");
+    let wait_for_slot = |slot: u64| {
+        run_successfully(
+            directory,
+            &format!("blocks --from {slot} --to {slot} --follow"),
+        );
+    };
+    let assert_state = |expected: &str| {
+        for selection in ["", "--member 1"] {
+            let output =
+                run_with_status(directory, &format!("positions --cycle 1 {selection}"), true);
+            let stderr = String::from_utf8(output.stderr).unwrap();
+            // A busy machine can delay the proof of a current slot.
+            assert!(
+                stderr.contains(expected) || stderr.contains("possibly settled"),
+                "{stderr}"
+            );
+        }
+    };
+    let [_, last_slot] = parse_slots(&run_successfully(
+        directory,
+        "settlement close-cycle --cycle 1",
+    ));
+    assert_state(", closed;");
+    wait_for_slot((last_slot + 64).next_multiple_of(64) + 1);
+    run_successfully(directory, "settlement settle --cycle 1");
+    run_successfully(directory, "settlement close-cycle --cycle 2");
+    let shown = run_with_status(directory, "settlement show", true).stderr;
+    assert!(!String::from_utf8(shown).unwrap().contains("cycle 1"));
+    assert_state(", settled;");
+    run_successfully(directory, "positions --cycle 1 --output cycle.jsonl");
+    let verified = run_successfully(
+        directory,
+        "verify cycle.jsonl --genesis devnet/genesis.json",
+    );
+    assert!(!verified.contains(", closed;"), "{verified}");
 }

@@ -75,6 +75,17 @@ pub fn assert_fails_with(directory: &Path, arguments: &str, expected: &str) {
     assert!(stderr.contains(expected), "delmora {arguments}\n{stderr}");
 }
 
+/// Like [`assert_fails_with`], with status 3.
+pub fn assert_inconclusive(directory: &Path, arguments: &str, expected: &str) {
+    let output = build_command(directory, arguments).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.code() == Some(3) && stderr.contains(expected),
+        "delmora {arguments}: {}\n{stderr}",
+        output.status
+    );
+}
+
 /// Polls `condition` until it returns a value.
 pub fn wait_until<T>(description: &str, mut condition: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + TIMEOUT;

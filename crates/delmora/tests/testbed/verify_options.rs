@@ -110,6 +110,28 @@ fn a_pipe_gives_the_result_of_a_file() {
     }
 }
 
+/// KB867.
+#[test]
+fn an_interrupted_command_has_the_exit_status_of_an_outage() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../banking/tests/samples/receipts-v3");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = format!(
+        "genesis_file = {:?}\nstate_directory = 'state'\nendpoints = [{{ validator = 0, url = 'http://{}' }}]",
+        sample.join("genesis.json"),
+        listener.local_addr().unwrap()
+    );
+    fs::write(directory.join("bank.toml"), config).unwrap();
+    let mut process = build_command(directory, "verify --config bank.toml")
+        .spawn()
+        .unwrap();
+    // The handler of SIGINT is installed before the first request.
+    let _connection = listener.accept().unwrap();
+    send_signal(process.id().into(), nix::sys::signal::Signal::SIGINT);
+    assert_eq!(process.wait().unwrap().code(), Some(3));
+}
+
 #[test]
 fn an_outage_has_another_exit_status_than_an_invalid_file() {
     let directory = create_test_directory();
@@ -134,6 +156,11 @@ fn an_outage_has_another_exit_status_than_an_invalid_file() {
         ("verify --receipts receipts.jsonl", 3),
         ("verify", 3),
         ("reconcile --compare rows.csv --member 0", 3),
+        ("blocks", 3),
+        ("statement --member 0", 3),
+        ("positions", 3),
+        ("settlement show", 3),
+        ("configuration show", 3),
     ] {
         let arguments = format!("{arguments} --timeout 1 --config bank.toml");
         let output = build_command(directory, &arguments).output().unwrap();
