@@ -7,6 +7,7 @@ import pytest
 
 ROOT = Path(__file__).parents[1]
 PAGES = sorted(ROOT.glob("docs/*.md"))
+XFAIL_PATTERN = r"(?s)pytest\.mark\.xfail.*?\sdef (\w+)"
 
 
 def read_prose(path):
@@ -56,7 +57,8 @@ def test_every_known_issue_names_a_test_that_is_expected_to_fail():
         name
         for glob, pattern in [
             ("crates/**/*.rs", r"#\[should_panic.*\]\s+(?:async )?fn (\w+)"),
-            ("clients/python/tests/*.py", r"(?s)pytest\.mark\.xfail.*?\sdef (\w+)"),
+            ("clients/python/tests/*.py", XFAIL_PATTERN),
+            ("tests/gateway/*.py", XFAIL_PATTERN),
         ]
         for path in ROOT.glob(glob)
         for name in re.findall(pattern, path.read_text())
@@ -68,3 +70,10 @@ def test_every_known_issue_names_a_test_that_is_expected_to_fail():
             assert f"\n{name} " in known_misses, name
         else:
             assert name in expected_failures, name
+
+
+def test_the_readme_lists_the_open_bugs_in_order():
+    details = read_prose(ROOT / "docs/known-issues.md")
+    ids = re.findall(r"^\| (KB[^|]+) \|", details, flags=re.MULTILINE)
+    readme = read_prose(ROOT / "README.md")
+    assert re.findall(r"^- (KB[^:]+):", readme, flags=re.MULTILINE) == ids

@@ -3,9 +3,140 @@
 KB1 to KB97 were known in release 0.3.1. The later ones were found while those were fixed, and some were never released. The numbers after KB128 have gaps.
 Each cost is the one that the bug's file records, which also has the conditions and says whether a figure is measured or calculated.
 
-## Open and partly fixed
+## Found in release 0.5.0
 
-These are the [known issues](../../docs/known-issues.md), which give each trigger, workaround and test.
+Each file has the cost. The older bugs here were reopened, and what remains of a bug is in the [known issues](../../docs/known-issues.md).
+
+| Id | Bug | State |
+|---|---|---|
+| [KB6](kb6-edited-batch-on-another-machine.md) | An edited batch without ids was paid again from another machine | Partly fixed |
+| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal took a separate later payment for itself | Fixed |
+| [KB11](kb11-cut-amount-and-future-date.md) | A cut amount was paid, and libraries paid a post-dated transfer at once | Fixed |
+| [KB12](kb12-saved-proofs-after-set-change.md) | Saved proofs stopped verifying after a change of the set | Partly fixed |
+| [KB13](kb13-retired-keys-prove-expiry.md) | Retired keys proved `expired` for a paid transfer | Partly fixed |
+| [KB21](kb21-clock-step-at-restart.md) | A restart bypassed the guard against a clock step | Open |
+| [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid lists, readable keys and the handshake thread | Fixed |
+| [KB24](kb24-no-fault-margin.md) | A change takes effect with no fault margin | Partly fixed |
+| [KB31](kb31-fork-by-an-ended-set.md) | A quorum of an ended set forks the chain | Partly fixed |
+| [KB42](kb42-shifted-csv-columns.md) | An unquoted delimiter shifted a row's values | Partly fixed |
+| [KB43](kb43-lagging-validators-hide-the-tip.md) | Three lagging validators hid the healthy one | Partly fixed |
+| [KB44](kb44-rewritten-references.md) | A rewritten reference was paid again | Partly fixed |
+| [KB45](kb45-reused-id-with-other-content.md) | A reused id with other content did not stop its file | Fixed |
+| [KB72](kb72-pending-memory.md) | Pending transfers took ten times their budget, and each restart added a copy | Fixed |
+| [KB116](kb116-history-of-another-chain.md) | The index adopted the history of an abandoned chain | Partly fixed |
+| [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Fixed |
+| [KB235](kb235-restart-revokes-an-override.md) | An outage just after an override revokes it | Fixed |
+| [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable evicted object counted as stored | Partly fixed |
+| [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Partly fixed |
+| [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed |
+| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before its member migrates | Partly fixed |
+| [KB501](kb501-init-after-a-boot.md) | `init` accepted a key that had signed before a boot | Partly fixed |
+| [KB503](kb503-snapshot-from-a-rollback-to-0-4-0.md) | A snapshot from the moment of a rollback to 0.4.0 matched the runtime record | Fixed |
+| [KB506](kb506-redated-resend.md) | With dated ids, a re-dated resend was paid again | Partly fixed |
+| [KB507](kb507-return-paid-twice.md) | One payment could be returned twice, or for more | Partly fixed |
+| [KB508](kb508-two-identifiers.md) | One payment was paid under its UETR and under its `TxId` | Partly fixed |
+| [KB515](kb515-cancellation-misses-a-dated-id.md) | `cancel` printed `cancelled` for a reference that was paid under its dated id | Partly fixed |
+| [KB516](kb516-comparison-misses-gateway-ids.md) | `reconcile --compare` called a gateway's paid row `missing` | Fixed |
+| [KB523](kb523-daemon-threads-at-exit.md) | A daemon thread inside a call at exit could abort the process | Partly fixed |
+| [KB526](kb526-token-that-returns.md) | A token that returned was not found, and Python had no timeout | Fixed |
+| [KB529](kb529-no-revocation-lists.md) | A hub's stolen certificate could not be revoked | Partly fixed |
+| [KB553](kb553-valid-xml-refused.md) | The gateway refused some valid XML | Partly fixed |
+| [KB558](kb558-interrupted-follower.md) | An interrupted Python follower lost a block | Fixed |
+| [KB600](kb600-rollback-before-the-switch.md) | A rollback just before version 4 forked the chain hash | Partly fixed |
+| [KB601](kb601-init-on-a-volume-with-lost-found.md) | `init` skipped its guard if the volume had `lost+found` | Fixed |
+| [KB602](kb602-runtime-record-at-another-path.md) | The runtime record was ignored at another path | Fixed |
+| [KB603 and KB554](kb603-revocation-undone-in-one-change.md) | One change revoked a stolen key and kept it valid | Fixed |
+| [KB604](kb604-status-of-release-0-4-0.md) | `delmora status` called an unready validator of 0.4.0 `ready` | Fixed |
+| [KB605](kb605-readable-ceremony-key.md) | The ceremony accepted a key file that every user can read | Fixed |
+| [KB606](kb606-corrected-clock-after-a-restart.md) | A corrected clock stayed rejected after a restart | Fixed |
+| [KB607](kb607-state-sync-discards-the-permanent-log.md) | A state sync on a slow disk deleted the intact permanent log | Fixed |
+| [KB608](kb608-unmounted-store-and-deleted-record.md) | Eviction into an unmounted directory, and a deleted runtime record | Fixed |
+| [KB609](kb609-status-after-pauses-and-restarts.md) | Wrong states after a pause or a restart, and three faults of the status page | Fixed |
+| [KB610](kb610-two-chains-of-retry-ids.md) | A refused renewal had two chains of retry ids | Partly fixed |
+| [KB611, KB613, KB10, KB509, KB510](kb611-dates-guessed-from-deadlines.md) | Dates were guessed from deadlines | Fixed |
+| [KB612, KB718, KB514](kb612-unproved-unknown-makes-a-status-final.md) | An unproved `unknown` made a paid row finally unpaid | Partly fixed: KB514 |
+| [KB614](kb614-cancelled-row-blocks-a-batch.md) | A cancelled row made a `--batch-id` file unpayable | Fixed |
+| [KB616 and KB621](kb616-frozen-validator-holds-a-lookup.md) | A frozen validator held a large lookup for 12 s | Fixed |
+| [KB617](kb617-trusted-configuration-refuses-files.md) | With `trusted_configuration`, `verify` called valid files altered | Fixed |
+| [KB619](kb619-offline-comparison-lacks-a-member.md) | An offline comparison refused members that joined after the genesis | Fixed |
+| [KB620, KB867](kb620-exit-status-1-without-a-verdict.md) | Exit status 1 for an outage or an interruption | Fixed |
+| [KB630](kb630-dated-payment-without-marker.md) | A member over its quota paid without the date's marker | Fixed |
+| [KB631, KB719](kb631-outdated-directory.md) | A moved BIC was paid to its former member | Fixed |
+| [KB632](kb632-feed-stops-at-an-idle-range.md) | The feed stopped at a long range without entries | Fixed |
+| [KB633](kb633-status-request-rejects-paid-payment.md) | A pacs.028 got `RJCT DT01` for a paid payment | Fixed |
+| [KB634](kb634-details-that-expand.md) | Another member's details aborted the creditor's gateway | Fixed |
+| [KB635, KB511](kb635-equal-resend-rejected.md) | A paid transaction got `RJCT` when it was resent in another form | Fixed |
+| [KB636](kb636-future-date-paid-after-rejection.md) | A future-dated payment that got `RJCT` was paid later | Fixed |
+| [KB637, in the commands](kb637-digests-in-transfer-files.md) | A digest that reads as a UUIDv7 left its file open for ever | Partly fixed |
+| [KB637, the gateway](kb637-gateway-hexadecimal-reference.md) | One in 64 references of 32 hexadecimal digits was never paid | Partly fixed |
+| [KB638](kb638-replaced-encryption-key.md) | A replaced encryption key stayed in use | Fixed |
+| [KB639](kb639-dated-reference-not-normalized.md) | With dated ids, `0001` and `1` were two payments | Partly fixed |
+| [KB640](kb640-header-copied-for-each-transaction.md) | Each transaction copied and searched its message's header | Fixed |
+| [KB640](kb640-limits-of-a-request.md) | The limits on what one request takes | Fixed |
+| [KB641](kb641-reports-name-a-wrong-payer.md) | A camt report named a wrong payer, or was invalid | Fixed |
+| [KB642, KB517](kb642-status-request-ignores-values.md) | A pacs.028 about another payment got `ACSC` | Fixed |
+| [KB643](kb643-statement-differs-from-position.md) | A camt.053 closed with another position than the certified one | Fixed |
+| [KB644](kb644-large-position.md) | A huge position aborted the gateway | Fixed |
+| [KB645](kb645-supplementary-data.md) | Accepted `SplmtryData` arrived broken | Fixed |
+| [KB646](kb646-valid-messages-refused.md) | Valid messages within the stated limits were refused | Partly fixed |
+| [KB647](kb647-ready-gateway-cannot-pay.md) | A gateway that could pay nothing was ready | Fixed |
+| [KB650](kb650-crash-at-exit-after-a-token.md) | A command that used a token crashed at its exit | Fixed |
+| [KB651](kb651-repeated-wrong-pin.md) | Restarts and new key objects repeated a wrong PIN | Fixed |
+| [KB652](kb652-hung-signatures.md) | Hung signatures stopped a ready gateway and its exit | Fixed |
+| [KB653](kb653-feed-stays-on-a-lagging-observer.md) | The feed stayed on a lagging observer | Fixed |
+| [KB654](kb654-fork-with-a-token.md) | A forked child hung on the token | Fixed |
+| [KB655](kb655-session-limit.md) | A token's session limit failed half of a file | Fixed |
+| [KB656](kb656-reports-lose-remittance.md) | Reports dropped the structured reference, and the feed merged lines | Fixed |
+| [KB657](kb657-iso-envelope.md) | ISO's own envelope was refused | Fixed |
+| [KB658](kb658-cancelled-requests-close-a-connection.md) | Cancelled requests closed a hub's HTTP/2 connection | Fixed |
+| [KB659](kb659-device-error-as-wrong-label.md) | A device error was reported as a wrong label | Fixed |
+| [KB670](kb670-coverage-starves-absences.md) | One member's coverage requests denied the others their proofs of expiry | Fixed |
+| [KB671, KB673 and KB480](kb671-new-key-resend-is-dropped.md) | A pending transfer did not know its key | Partly fixed: KB480 |
+| [KB672](kb672-damaged-cycle-is-never-repaired.md) | One wrong bit left a settled cycle unreadable | Fixed |
+| [KB674](kb674-clock-step-strands-a-transfer.md) | One step of a clock left a transfer pending until it expired | Fixed |
+| [KB675](kb675-halt-without-an-impairment.md) | A halt by hung disks sent no impairment | Fixed |
+| [KB676](kb676-full-window-refuses-an-expired-id.md) | A full window refused a dated id whose range had ended | Fixed |
+| [KB680 to KB683, KB711, KB715, KB615 and KB697](kb680-open-bugs-of-failover.md) | Open bugs of failover and overload | Open |
+| [KB690](kb690-old-cycle-reads.md) | One member's reads of an old cycle took gigabytes | Fixed |
+| [KB691](kb691-member-list-of-every-configuration.md) | A start kept the member list of every past configuration | Fixed |
+| [KB692](kb692-first-caps-can-be-guessed.md) | A member recovers the caps that precede the network's first transfers | Open |
+| [KB693](kb693-cancelled-attestation-requests.md) | Cancelled coverage requests denied all members their proofs of expiry | Fixed |
+| [KB694](kb694-newest-connection-is-closed.md) | At the limits of connections and handshakes, the newest was closed | Fixed |
+| [KB695](kb695-settlement-state-memory.md) | The settlement state was in no memory budget | Partly fixed |
+| [KB696](kb696-statements-read-whole-states.md) | A long statement decoded the whole state for every 16 s of its range | Fixed |
+| [KB700](kb700-unbounded-relay-queue.md) | One faulty validator grew a relay's memory without bound | Fixed |
+| [KB701](kb701-inflated-snapshot.md) | A state reply of 913 kB made a syncing validator allocate 6 GB | Fixed |
+| [KB702](kb702-certificate-below-the-quorum.md) | State sync stored a certificate below the quorum | Fixed |
+| [KB703](kb703-replayed-record.md) | A replayed record got its honest origin penalized | Fixed |
+| [KB710](kb710-false-configuration-proof.md) | One false configuration proof halted the chain, and hung every client | Fixed |
+| [KB712, KB721](kb712-unproved-answer-prevents-a-submission.md) | One validator prevented retries, renewals, cancellations and named files | Fixed |
+| [KB713](kb713-padded-configuration-proof.md) | A padded configuration proof made a receipts file unverifiable | Fixed |
+| [KB714](kb714-invented-statement-entries.md) | Invented statement entries outlasted the timeout | Fixed |
+| [KB716, KB865](kb716-settled-cycle-shown-as-closed.md) | `positions` called a settled cycle unsettled | Fixed |
+| [KB717](kb717-swapped-start-proof.md) | A faulty validator made a saved statement `INCOMPLETE` | Fixed |
+| [KB720](kb720-long-refusals.md) | One refusal of 1 MB took up to 2.9 GB of a client | Fixed |
+| [KB800](kb800-handshake-eviction.md) | Handshakes from many addresses displaced a peer's first | Fixed |
+| [KB801](kb801-proofs-copied-before-the-budget.md) | Each request for proofs was answered before its budget was checked | Fixed |
+| [KB810](kb810-start-without-the-cold-store.md) | A start without `[cold_store]` counted the evicted slots as stored | Fixed |
+| [KB830](kb830-number-id-of-another-member.md) | `DLMR:7` could name another member than 7 | Fixed |
+| [KB840](kb840-namespace-that-is-no-uri.md) | A delivered namespace can be no URI | Open |
+| [KB850](kb850-cached-proof-vouches-for-forged-accounts.md) | A cached slot proof vouched for forged accounts | Fixed |
+| [KB851](kb851-observer-verifies-with-an-ended-set.md) | An observer verified blocks with a set that its own chain had ended | Fixed |
+| [KB852](kb852-records-message-expands.md) | One `Records` message took 170 times its size in memory | Fixed |
+| [KB853](kb853-sync-reply-expands-in-an-observer.md) | One sync reply took gigabytes of an observer | Fixed |
+| [KB860](kb860-delayed-reviews.md) | Delayed reviews handed the chain to validators that had stopped | Partly fixed |
+| [KB861](kb861-held-switch.md) | A switch that an origin had held was executed after a rollback | Partly fixed |
+| [KB862](kb862-feed-hides-details-while-validators-lag.md) | The feed delivered a readable payment without its details | Fixed |
+| [KB863, KB864](kb863-long-statements-of-version-3.md) | A statement over `max_history_transfer_count` stopped a large bank | Fixed |
+| [KB866](kb866-verify-compares-only-blocks.md) | `verify` compared no statement or positions with the other paths | Fixed |
+| [KB868](kb868-uncounted-currencies.md) | `positions` dropped its note on uncounted currencies once caps were enforced | Fixed |
+| [KB869](kb869-half-applied-change.md) | `submit` denied any effect of a change whose validator set was cancelled | Fixed |
+| [KB870](kb870-substituted-settlement-agent.md) | The ceremony's final check missed a substituted settlement agent | Fixed |
+| [KB890](kb890-commented-out-row.md) | A row that was commented out was paid again | Fixed |
+
+## Open and partly fixed before that release
+
+These are also [known issues](../../docs/known-issues.md), which give each trigger, workaround and test.
 
 | Id | Bug | State | Cost | Tried |
 |---|---|---|---|---|
@@ -19,7 +150,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB470](kb470-expired-backlog-starves-new-transfers.md) | After a halt, the proofs of expired transfers starve new ones | Partly fixed | An expired transfer can wait 20 s for a prover | Limits on waiting proofs, a longer timeout and a backoff. Recovery still takes 8 to 18 s |
 | [KB490](../release-0.5.0-measurements.md#the-end-of-a-cut) | The end of a region's outbound cut delays all banks on one machine | Open | | Measured only |
 | [KB451](kb451-change-of-400-validators.md) | 400 validators become slow under faults in a change of the set | Open | | Routing around overloaded validators gained nothing |
-| [KB480](../release-user-test.md#a-retirement-under-load) | A key's retirement verifies pending signatures on the consensus thread | Partly fixed | None measured | Each pooled batch is now verified once. Batches under the retired key were three times as fast, and were not kept |
 | [KB460](../memory.md#the-budgets-with-blocks-of-32-mb) | The memory budgets exceed 4 GiB with blocks of 32 MB | Partly fixed | None measured | Smaller download windows and commit buffers saved 336 of 1,332 MiB |
 
 ## Closed
@@ -32,32 +162,22 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB2](kb2-floods-starve-banks.md) | Floods starved honest banks | Fixed † | Small banks' p99 in `saturation` is 7.2 s instead of 4.0; new known misses; more resubmissions |
 | [KB3](kb3-listed-validators-clear-an-id.md) | Two validators' statuses cleared an id | Fixed | With at most `f` listed, 200,000 rows take 22.2 s instead of 14.5 |
 | [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Fixed in version 4; see KB405 | [That of version 4](../version-4-cost.md) |
-| [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before the migration | Fixed; a limit until the chain has the reports | Such a member migrates before its next dated id. Each upgraded validator reads its blocks once |
 | [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Fixed in version 4 | That of KB4; a recurring reference needs its period |
-| [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Fixed in version 4 † | One marker for each batch |
 | [KB7](kb7-repeat-without-id.md) | A repeat without `--id` paid twice | Fixed | `--config` needs `--id` |
 | [KB8](kb8-stale-parameters.md) | Stale parameters gave two deadlines | Fixed | `compute_expiry_ms` returns a `Result` |
 | [KB9](kb9-unpaid-with-later-date.md) | Another date proved a paid row unpaid | Fixed | `not_paid` needs the whole statement and a network |
-| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal is taken for a separate payment | Fixed in version 4 † | That of KB5 |
-| [KB11](kb11-cut-amount-and-future-date.md) | A cut CSV file pays less | Fixed † | More complete files need a final newline |
-| [KB12](kb12-saved-proofs-after-set-change.md) | Saved proofs fail after a set change | Fixed in version 4 † | At most one more certificate a slot |
-| [KB13](kb13-retired-keys-prove-expiry.md) | Retired keys prove false answers | Absences are fixed † | An expiry needs a quorum |
 | [KB16](kb16-backlog-on-narrow-links.md) | A backlog did not clear on narrow links | Fixed | QUIC is removed, whose p99 at 1% loss was 566 ms against 623; repeats up to 4 s later |
 | [KB17](kb17-long-recheck.md) | A recheck of 12 hours after 0.2.0 | Gone with the recheck | Such an index is rebuilt |
 | [KB18](kb18-lookups-that-never-finish.md) | Slow lookups never finished | Fixed † | None recorded |
 | [KB19](kb19-slow-headers-hold-a-python-call.md) | Slow headers held a Python call | Fixed | A response below 100 kB/s can fail |
 | [KB20](kb20-memory-of-faulty-peers.md) | Faulty peers added memory | Fixed | One thread; temporary files |
-| [KB21](kb21-clock-step-at-restart.md) | A lasting clock step enters the chain | Fixed † | A clock step, or a boot after an hour, needs operators |
-| [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid revocation lists, readable keys, handshakes | Fixed | Every issuer needs a complete list |
 | [KB23](kb23-unsafe-settings.md) | Three operator mistakes | Fixed † | A duplicate key costs 30 s and a floor; a resumption needs a new key |
-| [KB24](kb24-no-fault-margin.md) | A change left no fault margin | Fixed in version 4 † | That of KB285; by default a new set waits while over half of its `f` are absent |
 | [KB25](kb25-held-transfers-unknown.md) | Held transfers were `unknown` | Fixed | A request during a state sync waits for a block |
 | [KB26](kb26-stale-index.md) | A stale index gives wrong outcomes | Fixed | An unchecked index is rebuilt |
 | [KB28](kb28-faults-of-protocol-version-2.md) | Faults of protocol version 2 | Gone with version 2 | None |
 | [KB29](kb29-testbed-reports.md) | The testbed reported P6 and P4 | No product bug found | None recorded |
 | [KB30](kb30-forbidden-submission.md) | A 403 gave `Indeterminate` | Fixed | None recorded |
 | [KB30](kb30-monitoring-gaps.md) | Missing alerts | Fixed | One `statvfs` every 10 s |
-| [KB31](kb31-fork-by-an-ended-set.md) | A restored quorum forks the chain | Fixed † | A common reboot with a silent validator needs operators |
 | [KB32](kb32-empty-quorum-forks.md) | Empty directories forked the chain | Fixed | With over `2f` lost disks, no answers until an override |
 | [KB33](kb33-transient-read-errors.md) | A read error destroyed data | Fixed | A bad sector is repaired 60 s later; a longer outage can need an operator |
 | [KB34](kb34-adopted-lost-tables.md) | A paid transfer was proved `expired` | Fixed | An index that lost a table is rechecked, and can be unready meanwhile |
@@ -68,10 +188,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB39](kb39-set-below-its-floors.md) | A set took over below its floors | Fixed | Such a change waits up to 32 s |
 | [KB40](kb40-unpaid-row-is-confirmed.md) | An unpaid row was confirmed | Fixed | A changed expiry no longer confirms a row; one more result type |
 | [KB41](kb41-status-id-confirms-another-date.md) | `status --id` confirmed another date | Fixed | None |
-| [KB42](kb42-shifted-csv-columns.md) | An unquoted delimiter shifts columns | A limit | Some valid files need quotes or a trailing delimiter |
-| [KB43](kb43-lagging-validators-hide-the-tip.md) | Lagging validators hid the tip | Fixed † | New batches and open comparisons wait for a block, and fail in a halt |
-| [KB44](kb44-rewritten-references.md) | A rewritten reference pays again | A limit | References such as `OUT-27` need their UUID |
-| [KB45](kb45-reused-id-with-other-content.md) | A reused id did not stop its file | Fixed | None |
 | [KB46](kb46-second-renewal-with-reuse-ids.md) | A second renewal paid again | Fixed | With `--reuse-ids`, a probe for each window |
 | [KB47](kb47-pending-renewal-is-expired.md) | A row with a pending renewal is `expired` | Fixed in version 4 | `expired` is open until a cancellation |
 | [KB48](kb48-forged-period-and-fields.md) | `verify` accepted forged fields | Fixed | An export takes 6.3 s in a debug build, against 3.8 s in 0.3.1 |
@@ -98,7 +214,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB69](kb69-silent-link-never-replaced.md) | A silent link was never replaced | Fixed | 40 packets a second; a peer that freezes for 18 s is disconnected |
 | [KB70](kb70-fixed-link-timeouts.md) | No link over a round trip of 2 s | Fixed † | One descriptor for each unreachable peer; KB115 |
 | [KB71](kb71-second-clock-step.md) | A second clock step passed the guard | Fixed | A clock that keeps jumping is not accepted |
-| [KB72](kb72-pending-memory.md) | Pending transfers exceeded their budget | Fixed | A member's queue holds 22,000 transfers instead of 60,000 |
 | [KB73](kb73-expired-backlog-fills-blocks.md) | Expired transfers filled blocks | Fixed | None |
 | [KB74](kb74-resubmitted-repeat-stays-pending.md) | A repeat stayed `pending` | Fixed | 2 MiB; a submission can wait for a block's publication |
 | [KB75](kb75-early-transfers.md) | A fast clock admitted early transfers | Fixed | None |
@@ -144,7 +259,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB113](kb113-timeout-after-partitions.md) | Partitions lengthened a timeout | Fixed | A path that stalls for 6 s reconnects, as in 0.3.1 |
 | [KB114](kb114-long-json-strings.md) | Long JSON strings were uncharged | Fixed | A JSON transfer above 64 KiB is rejected |
 | [KB115](kb115-accept-timeout-growth.md) | Idle connections extended the accept timeout | Fixed † | Slow handshakes can need more attempts |
-| [KB116](kb116-history-of-another-chain.md) | The index adopted a fork's history | Fixed † | A disk that is lost before this release's first start rebuilds all history |
 | [KB117](kb117-restart-after-an-override.md) | A restart undid an override | Fixed | One unlink and fsync |
 | [KB118](kb118-unproved-paid-before-date.md) | `paid_before_date` had no proof | Fixed | A re-dated file can exit with 3 until its deadline; reads of the statement |
 | [KB119](kb119-copies-starve-another-member.md) | Copies starved another member | Fixed | More and smaller batches after a halt |
@@ -199,10 +313,8 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB229](kb229-edited-batch-of-version-1.md) | An edited batch of 0.1.0 was paid again | Fixed; see KB6 | Its further rows need their own file and name |
 | [KB230](kb230-distant-expiry-of-version-1.md) | A version 1 payment was `paid_after_date` | Fixed | None recorded |
 | [KB231](kb231-batch-check-without-the-upgrade-proof.md) | A missing proof skipped the batch check | Fixed | In version 1, one more slot, and failure in a halt |
-| [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Fixed † | `verify --config` makes one request for each slot |
 | [KB233](kb233-show-without-proofs.md) | `show` printed a replaced key | Fixed | None recorded |
 | [KB234](kb234-statement-after-the-switch.md) | `statement` failed after the switch | Fixed | None recorded |
-| [KB235](kb235-restart-revokes-an-override.md) | An outage revokes a fresh override | Fixed † | One more WAL record |
 | [KB91](kb91-slow-links.md) | Clients failed on slow links | Fixed | A lookup takes its whole timeout if one validator hangs and the others are cut off |
 | [KB299](kb299-waits-for-a-current-slot.md) | Lookups waited for a current slot | Fixed | One status request for a lookup without a result |
 | [KB236](kb236-no-submission-after-the-switch.md) | Submissions failed after the switch | Fixed; see KB299 | They pause for one window |
@@ -223,7 +335,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB285](kb285-old-release-diverges-at-the-switch.md) | Release 0.2.0 diverged at the switch | Fixed; see KB295 | One absent validator blocks a version switch |
 | [KB286](kb286-stale-reviews.md) | Stale reviews scheduled a set | Fixed † | The new validators must reach each other |
 | [KB287](kb287-abandoned-configuration-proof.md) | An abandoned proof spread | Fixed; see KB296 | One comparison for each proof and block |
-| [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable object counted as stored | Fixed † | One failing read in each scrub step |
 | [KB289](kb289-predecessor-withdraws-a-revocation.md) | A predecessor hid a revocation | Fixed † | Appended certificates must be renewed |
 | [KB290](kb290-converted-references.md) | A converted reference pays again | Fixed | References are printable ASCII |
 | [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Gone with version 1 | None |
@@ -240,7 +351,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB320](kb320-change-in-force-before-its-proposal.md) | A change was in force before its proposal | Fixed | None recorded |
 | [KB321](kb321-false-participants.md) | One validator stated false joining indexes | Fixed | None recorded |
 | [KB322](kb322-receive-buffers-before-authentication.md) | Unauthenticated sockets pinned kernel memory | Fixed | Two system calls for each link |
-| [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Fixed † | One failing read in each scrub step |
 | [KB331](kb331-corrected-clocks-keep-the-wrong-calibration.md) | Corrected clocks kept the wrong calibration | Fixed † | After a start, a lower median needs no `2f + 1` samples |
 | [KB332](kb332-no-unverified-slots-before-the-pass.md) | No slot counted as unverified before the pass | Fixed | The metric is briefly above 0 after a restart |
 | [KB350](kb350-hung-validator-defeats-the-search.md) | A hung validator hid an earlier use | Fixed; see KB4 | A search of over 0.5 s asks every listed validator |
@@ -249,7 +359,6 @@ These are the [known issues](../../docs/known-issues.md), which give each trigge
 | [KB361](kb361-ordinary-text-refused-as-misdecoded.md) | Ordinary references were refused as misdecoded | Fixed; see KB290 | A few isolated misdecoded characters pass |
 | [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291, KB371 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |
 | [KB371](kb371-isolated-origin-drops-a-transfer.md) | An isolated origin drops a pending transfer | Gone with version 1 | None |
-| [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed † | A key change cannot be undone |
 | [KB390](kb390-statement-of-another-chain.md) | A second chain's statement proved `not_paid` | Fixed † | `verify --config` needs a validator for statements and exports |
 | [KB400](kb400-eviction-within-the-local-budget.md) | Segments within the local budget were evicted | Fixed | One more local read for each adoption |
 | [KB401](kb401-invisible-characters.md) | An invisible character gave a second id | Fixed | That of KB290 |
@@ -269,6 +378,5 @@ Each was examined again, from its record and not by a new experiment. None halts
 | KB83 | Statements get 503 until their index is rebuilt | A statement is a hash chain from the member's first entry, so a file needs the one before it. Peers could supply files, but a client already has other validators, and the rebuild yields to votes on purpose |
 | KB84 | Exports slow a lookup, and an absence in cold history is `indeterminate` while that store hangs | The permits bound memory, and the lookup no longer fails. Any other answer than `indeterminate` would be a guess about data that cannot be read |
 | KB100 | In a halt at a handover, the last slots have no proof without a quorum of the ended set | `f + 1` of its keys may be retired and stolen, and the new set has signed nothing. No smaller set of signers is safe |
-| KB288, KB330 | An unreadable segment counts as stored until it is read | Only a read shows it. The scrub's rate bounds the delay, and a retirement requires a complete read |
 | KB305 | Its search of earlier windows was incomplete for the first dates of a chain | That search no longer exists. The entries of release 0.1 are permanent, so `refuse_unnamed_payments` makes one lookup, and sends nothing if it is `indeterminate`. Its `unknown` is unproved, like that of any lookup |
 | KB390 | `verify` needs a validator to tell two chains of one genesis apart | Both have valid signatures, so no file can say which one the operators kept |
