@@ -1,0 +1,33 @@
+# Model testers on release 0.5.0 and on its fixes
+
+Each tester ran unchanged programs as separate processes, on one shared machine, and had not written the code. [bugs/](bugs/README.md) has a file for each find.
+
+## On the release
+
+| Part | Finds | What held |
+|---|---|---|
+| Core | KB851, KB852, KB853, KB810 | 16 changes of the set under partitions and crashes; a faulty dealer; 340,000 random signed messages; 56,000 slots in cold stores with lost disks; 2,640 lookups among 5.3 million ids |
+| Clients | KB850, KB862, KB863, KB864 | 109,831 answers of the Rust client across the switch, also with a lying validator; 15,000 results under false coverage; 231,000 gateway payments in cuts and a halt |
+| Operators | KB860, KB861, KB865 to KB870 | 169 overlapping changes with 105 faults; 79,456 recorded operations under 65 faults; about 700 altered files |
+
+## On the fixes
+
+| Part | Finds | What held |
+|---|---|---|
+| Restarts, storage, keys | A late mount defeated the fix of KB31, and made that of KB608 refuse the right volume. A refused delta list blocked the corrected one (KB22). All three are fixed. The fix of KB503 costs an operator in version 3, which the promise now states | 23 faults under a recorded load; upgrades and rollbacks with 0.5.0; 69,780 transfers across key rotations; kills around the repair of KB600; 22 power losses of all |
+| Banks | Nine: a stale status made a paid row finally `limit_exceeded` (two triggers), remainders of KB6, KB10, KB45 and KB611, and three regressions | 17 rounds of concurrent commands of both releases under caps, kills and pauses |
+
+One checker flagged 7 transfers around the switch that were `pending` and never paid. They were probably refused as `unmigrated`, which the promise "Accepted transfers" allows, but nobody confirmed that.
+
+## Leads that nobody has run
+
+- Each reconnection of one peer makes every origin resend its late batches without backoff.
+- A faulty peer that accepts dials and closes at once costs handshakes and 2 MiB of uncharged padding each time.
+- A validator that got a bad share and did not review has no coin share, and nothing reports it.
+- A client's block follower may continue with an ended set, as an observer did in KB851.
+- A faulty validator may pad an old receipt's chain proof beyond the line limit of a receipts file, as in KB713.
+- A `set-address` that a cut-off origin holds can undo a later `--move-validator` for an hour, as in KB860.
+- An agent's record in a block that is committed but not executed may take effect after any length of halt.
+- `verify --cold-store` checks no history or statement objects.
+- A replaced governance key, or a removed validator's key, can be given again.
+- A new batch name may be unpayable if every listed validator lacks old history, and `verify --unpaid` may miss a payment that 0.5.0 made under a retry's retry.
