@@ -15,7 +15,7 @@ const PADDING_BYTES: usize = size_of::<u128>();
 /// Each field takes as many bytes as its largest value in the column. So a row takes about 12 bytes
 /// instead of 48, and none in a cycle without payments.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct TotalsColumn {
+pub(crate) struct TotalsColumn {
     row_count: usize,
     /// The bytes of each element of [`list_fields`].
     field_widths: [usize; 4],
