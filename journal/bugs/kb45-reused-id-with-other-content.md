@@ -15,7 +15,9 @@ Release 0.5.0 withdrew the rule with its searches of history, and a model tester
 **Fix.** `submit` looks up every row before it sends any. If one is a `conflict`, the unused rows are `not_sent`, with exit status 3 as in 0.4.0. `paid_before_date` stops nothing, since its content is equal.
 The client's lookup before a submission could not serve: it asks one validator, samples one key in 250 of a large file, and takes 100,000 rows at a time. A `--batch-id` file has its marker instead.
 
-Two files that race under one id both pass the lookup. The loser then reports its other rows as `finalized`.
+**Open.** Two files that race under one id both pass the lookup, and so does a file whose conflict only slow validators know, as a second model tester showed with one false `unknown`. The other rows are then paid, and reported as `finalized`.
+Refusing the file without `f + 1` current validators would let one listed validator that is down stop every file, and no lookup closes the race. `a_false_unknown_beside_slow_validators_does_not_let_a_file_with_a_conflict_pay` is expected to fail.
+A cheaper check, by one validator or by a sample, would widen this.
 
 Test: `a_reused_id_with_other_content_stops_its_file`, and the model in `chain_model.rs`. The tester's script passes.
 Cost: each new row is looked up at `f + 1` validators, or at all that are listed. For 200,000 new rows, `status`, which is that lookup with the parsing and the results, took 2.2, 2.4 and 3.0 s, and the whole `submit` 5.7, 6.2 and 5.6 s (development build, four shared cores, load average 79). A hung validator among at most `f + 1` listed ones delays a file by one lookup timeout, up to 12 s.

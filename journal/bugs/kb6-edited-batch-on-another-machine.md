@@ -40,7 +40,7 @@ Tests: `an_unpaid_batch_refuses_its_edit_at_any_age_and_can_be_renewed_and_exten
 
 A file whose paid rows were all edited, or whose extension was, was recognized only within three windows of the switch.
 
-**Fix.** Before a new marker, the command reads the debtor's whole statement if that has at most 20,000 transfers, and refuses the file if a payment under its name is missing from it.
+**Fix.** Before a new marker, the command reads the debtor's whole statement if that has at most 20,000 transfers, and refuses the file if a payment under its name is missing from it. That includes payments by a retry, which a second model tester found missing.
 
 **Open for longer statements.** The name enters an id only through a hash with the row's content, so nothing short of every debit shows it.
 

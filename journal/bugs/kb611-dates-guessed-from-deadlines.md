@@ -25,8 +25,10 @@ but `renew_transfers` knows only the previous attempt, and a residue survives an
 | Plain retries with deadlines from the clock | Always open | Rejected: programs that rely on the documented `Finalized` would never end |
 | | `Finalized` for a deadline at most ten minutes later, and the rule of 0.5.0 for a UUIDv4, which does not recur | Chosen. The first version allowed ten minutes in both directions, and the model showed that yesterday's renewal then confirmed today's transfer |
 
+A second model tester found three errors at these edges, each fixed with a test in `dates.rs`. The 1 ms was not allowed for without a date. An expiry at yesterday's deadline took yesterday's payment for one of 0.5.0, and is now open. Two renewals to one time passed for a plain retry, which now needs a delay of at least one step.
+
 **What remains.** Two dates of one reference that differ by a multiple of 9,973 ms are taken for a renewal: one pair in 9,973, and no pair of whole days within 27 years.
-A plain submission takes an equal payment of under ten minutes earlier for its own. A row that 0.5.0 paid with a stated expiry at an earlier day's deadline is still `paid_before_date` once that value is removed.
+A plain submission takes an equal payment whose deadline is ten seconds to ten minutes earlier for its own. A row that 0.5.0 paid with a stated expiry at an earlier day's deadline is still `paid_before_date` once that value is removed.
 
 **Tests.** `dates.rs`, and the model in `chain_model.rs`. The testers' scripts pass.
 

@@ -12,11 +12,13 @@ A signed transfer that was refused stayed `LimitExceeded` after its retry was pa
 | Make both statuses open | Every refused row would need a cancellation before its job could end |
 
 **Fix.** `lookup/confirmation.rs` asks all listed validators. The status is final only if `f + 1` of them, or all, answer `unknown` after each has shown that it is current, and is otherwise `indeterminate`.
-A validator that was cut off a moment ago still states that it is at the tip, so it must also finalize a slot during the call, or know of a halt. Signed submissions now take the same path.
+A validator that was cut off a moment ago still states that it is at the tip, so it must prove a block that is stamped after its own time at the call. The first version accepted a further slot or a stated halt. A second model tester showed that validators in a partial partition, or after a pause, state both while they lag. So these statuses are now open in a halt. Signed submissions now take the same path.
 
 **What remains of KB514.** A retry that another process sends later, or that only an unasked validator holds, leaves no trace that a reader could see. Only the cancellation is ordered against it.
 `a_refusal_is_open_while_an_unlisted_validator_holds_a_retry` is expected to fail. A bank that lists only faulty validators, at most `f`, can still be told `unknown`.
 
 **Tests.** `validators_that_lag_do_not_make_a_paid_retry_refused`, `one_false_unknown_does_not_hide_a_retry_or_a_renewal_at_slow_validators`, `a_signed_transfer_that_was_refused_reports_its_paid_retry`, and the model in `chain_model.rs`. The testers' scripts pass.
+
+A second model tester found that the confirmation also blocked `renew_transfers`, and that an undecided branch hid a payment under a later id. Both are fixed, with tests in `chains.rs`. A cancellation of 0.5.0 beside an undecided branch stays open until `cancel` closes that branch.
 
 **Cost.** A call with such a status waits for one more slot. A bank that lists at most `f + 1` validators gets `indeterminate` for these rows while one of them is down, after three lookup timeouts if it hangs. Its retries and cancellations still work.

@@ -11,7 +11,7 @@ use delmora_client::{Client, Finality, Lookup, PaymentResult, PaymentStatus};
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::{
     Fingerprints, Hash, Marker, MemberId, SigningKey, Slot, Transfer, TransferKey,
-    derive_batch_marker_id,
+    derive_batch_marker_id, derive_retry_id,
 };
 use futures_util::future::try_join_all;
 use tokio::sync::OnceCell;
@@ -375,8 +375,10 @@ impl<'a> Batch<'a> {
                 let omitted = list_unsigned_transfers(slot).into_iter().find(|transfer| {
                     let body = transfer.as_ref().to_body();
                     body.debtor_member == debtor
-                        && iter_content_ids(&body, self.name).find(|id| !ids.contains(id))
-                            == Some(body.id)
+                        && (iter_content_ids(&body, self.name).find(|id| !ids.contains(id)))
+                            .is_some_and(|id| {
+                                [id, derive_retry_id(&id, body.id[15])].contains(&body.id)
+                            })
                 });
                 if let Some(transfer) = omitted {
                     let content = describe_content(transfer.as_ref());

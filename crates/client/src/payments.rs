@@ -188,7 +188,17 @@ impl Client {
                 self.migrate_member(member, &get_secret_key(member)).await?;
             }
         }
-        let lookups = self.check_transfers(&Vec::from_iter(bodies)).await?;
+        let payments = Vec::from_iter(
+            bodies
+                .iter()
+                .map(|body| Payment::from(LookupKey::from(body))),
+        );
+        let mut results = Vec::new();
+        let visit = store_results(&mut results, bodies.len());
+        (Run::new(self, Operation::PrepareRenewal, |_| None, visit))
+            .process_payments(payments.into_iter())
+            .await?;
+        let lookups = Vec::from_iter(results.into_iter().map(Lookup::from));
         let renew_body = |(body, lookup): (&TransferBody, &Lookup)| {
             let id = match lookup {
                 Lookup::Expired { is_final: true } => delmora_types::derive_renewal_id(&body.id),

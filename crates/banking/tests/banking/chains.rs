@@ -362,3 +362,91 @@ async fn a_signed_renewal_reports_a_retry_of_release_0_5_0() {
         "a paid payment is refused"
     );
 }
+
+/// KB612. A validator that has just been cut off states the same as one in a halt.
+#[tokio::test]
+async fn a_validator_that_states_a_halt_does_not_make_a_refusal_final() {
+    let mut fixture = start_capped(4).await;
+    assert_counts(fixture.submit_text(RENT, 0).await, &[(LimitExceeded, 1)]);
+    fixture.mock.set_halted(true);
+    fixture.network.set_timeout(Duration::from_secs(2));
+    assert_counts(fixture.look_up_text(RENT, 0).await, &[(Indeterminate, 1)]);
+}
+
+#[tokio::test]
+async fn an_undecided_branch_hides_no_payment_under_the_first_id() {
+    let (mut fixture, text, _) = start_with_refused_derived_id(false).await;
+    let retry = sign_id(&fixture, derive_retry_id(&[1; 16], 2));
+    fixture.mock.finalize_transfers(&[retry]).await;
+    fixture.network.client_config.endpoints.truncate(2);
+    for behavior in [
+        Behavior::Unavailable,
+        Behavior::DerivedStatus(TransferStatus::Pending),
+    ] {
+        fixture.mock.set_behavior(1, behavior);
+        assert_counts(fixture.look_up_text(&text, 0).await, &[(Finalized, 1)]);
+    }
+}
+
+#[tokio::test]
+async fn one_listed_validator_does_not_prevent_the_signing_of_a_renewal() {
+    let mut fixture = Fixture::start().await;
+    fixture.network.client_config.endpoints.truncate(2);
+    let text = format_file(make_dated_id(fixture.get_date_ms(50), "RENT"));
+    let bodies = [fixture.parse_rows(&text, 50, None)[0]
+        .unsigned
+        .as_ref()
+        .to_body()];
+    for behavior in [
+        Behavior::Unavailable,
+        Behavior::DerivedStatus(TransferStatus::Pending),
+    ] {
+        fixture.mock.set_behavior(1, behavior);
+        let (client, secret_key) = (
+            fixture.network.start_client().unwrap(),
+            &fixture.network.member_keys[0].secret_key,
+        );
+        let renewals = client
+            .renew_transfers(&bodies, fixture.get_date_ms(0) + 600_000, |_| secret_key)
+            .await;
+        assert!(
+            matches!(
+                renewals.as_deref(),
+                Ok([delmora_client::Renewal::Signed(_)])
+            ),
+            "{renewals:?}"
+        );
+    }
+}
+
+/// KB6.
+#[tokio::test]
+async fn a_row_that_its_retry_paid_without_a_marker_refuses_its_edit() {
+    let (fixture, mut output) = (start_capped(4).await, Vec::new());
+    let text = format!("{BATCH_HEADER}1,7,EUR\n");
+    write_rows(&fixture.parse_rows(&text, 0, None), &mut output).unwrap();
+    let output = str::from_utf8(&output).unwrap();
+    assert_counts(fixture.submit_text(output, 0).await, &[(LimitExceeded, 1)]);
+    fixture.mock.set_cap_enforcement(false).await;
+    assert_counts(retry_text(&fixture, output, None).await, &[(Finalized, 1)]);
+    let error = (fixture.submit_text(&text.replace('7', "8"), 0).await).unwrap_err();
+    assert!(
+        error.to_string().contains("which this file lacks"),
+        "{error}"
+    );
+}
+
+/// KB45.
+#[tokio::test]
+#[should_panic = "a row beside the conflict is paid"]
+async fn a_false_unknown_beside_slow_validators_does_not_let_a_file_with_a_conflict_pay() {
+    let fixture = Fixture::start_with_payments(RENT, 5).await;
+    let text = format!("{HEADER}RENT,1,6,EUR\nFEE,1,7,EUR\n");
+    (fixture.mock).set_behavior(0, Behavior::FixedStatus(TransferStatus::Unknown));
+    (1..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::SlowLookups(0)));
+    fixture.submit_text(&text, 5).await.unwrap();
+    assert!(
+        fixture.list_paid_amounts().await == [5],
+        "a row beside the conflict is paid"
+    );
+}

@@ -210,3 +210,65 @@ async fn an_expiry_beyond_the_window_is_refused_and_does_not_make_a_paid_row_unp
         assert_eq!((counts.missing, counts.extra), (0, 0));
     }
 }
+
+#[tokio::test]
+async fn an_expiry_at_the_deadline_of_yesterday_matches_its_own_payment_and_not_that_of_yesterday()
+{
+    let fixture = Fixture::start().await;
+    let today_ms = fixture.get_date_ms(0) - HOUR_MS;
+    let expiry_ms = compute_dated_deadline_ms(
+        today_ms - DAY_MS,
+        fixture.mock.keys.genesis.get_parameters(),
+    );
+    let text = format_expiry_file("A", expiry_ms);
+    assert_counts(
+        submit_text(&fixture, &text, today_ms, None).await,
+        &[(Finalized, 1)],
+    );
+    let rows = parse_file(&fixture, &text, None, None).rows;
+    assert_counts(
+        look_up_rows(&fixture.network, &rows, fixture.create_writer()).await,
+        &[(Finalized, 1)],
+    );
+
+    assert_counts(
+        submit_text(&fixture, SWEEP, today_ms - DAY_MS, None).await,
+        &[(Finalized, 1)],
+    );
+    let text = format_expiry_file("SWEEP", expiry_ms);
+    assert_counts(
+        submit_text(&fixture, &text, today_ms, None).await,
+        &[(Indeterminate, 1)],
+    );
+}
+
+/// KB10.
+#[tokio::test]
+async fn two_dates_that_are_renewed_to_one_expiry_do_not_share_a_receipt() {
+    let fixture = Fixture::start().await;
+    let (client, secret_key) = (
+        fixture.network.start_client().unwrap(),
+        &fixture.network.member_keys[0].secret_key,
+    );
+    let now_ms = fixture.get_date_ms(0);
+    let bodies = [4, 5].map(|day_count| {
+        let rows = parse_file(&fixture, SWEEP, Some(now_ms - day_count * DAY_MS), None).rows;
+        rows[0].unsigned.as_ref().to_body()
+    });
+    let renewals = client
+        .renew_transfers(&bodies, now_ms + HOUR_MS, |_| secret_key)
+        .await;
+    let get_transfer = |renewal| match renewal {
+        delmora_client::Renewal::Signed(transfer) => transfer,
+        other => panic!("{other:?}"),
+    };
+    let mut transfers = Vec::from_iter(renewals.unwrap().into_iter().map(get_transfer));
+    transfers.sort_by_key(|transfer| transfer.as_ref().get_expires_at_ms());
+    let result = client.submit_transfer(transfers.remove(0)).await;
+    assert!(matches!(result, Ok(Resolution::Finalized(_))), "{result:?}");
+    let result = client.submit_transfer(transfers.remove(0)).await;
+    assert!(
+        matches!(result, Err(Error::Indeterminate { .. })),
+        "{result:?}"
+    );
+}

@@ -1,9 +1,13 @@
 //! Confirms that ids are unused. That has no proof, so enough validators must state it, each after
 //! it has shown that it is current.
 
+use std::time::Duration;
+
+use delmora_types::api::EvidenceVerifier;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::request_lookups;
 use crate::LookupKey;
@@ -13,9 +17,10 @@ use crate::failover::EndpointIndex;
 use crate::failover::timing::get_lookup_timeout;
 use crate::id_state::IdState;
 use crate::pool::Pool;
+use crate::slots::request_slot_proof;
 use crate::tip::wait_until_current;
 
-/// A confirmation takes this many requests: two of the status, and the lookup.
+/// A confirmation has the timeouts of this many requests: the status, the proof of a new block, and the lookup.
 const REQUEST_COUNT: u32 = 3;
 
 /// What the confirmations of one call share.
@@ -25,6 +30,23 @@ pub(crate) struct Confirmer {
     current_endpoints: Mutex<Vec<EndpointIndex>>,
     /// The endpoints that timed out, which are not awaited again.
     hung_endpoints: Mutex<Vec<EndpointIndex>>,
+}
+
+/// Waits until `endpoint` proves a block that is stamped after its own time at the call, which leaves the
+/// client's clock out. One that was cut off or paused a moment ago states that it is at the tip, or in a halt.
+async fn wait_for_new_block(pool: &Pool, endpoint: EndpointIndex) -> Result<(), RequestError> {
+    let connection = &pool.connections[endpoint];
+    let start_ms =
+        (connection.get_status().await?.health).map_or(u64::MAX, |health| health.time_ms);
+    let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
+    wait_until_current(pool, endpoint).await?;
+    loop {
+        let proof = request_slot_proof(pool, endpoint, connection.get_finalized_slot().await?);
+        if proof.await?.header.timestamp_ms > start_ms {
+            return Ok(());
+        }
+        sleep(slot_interval / 4).await;
+    }
 }
 
 impl Confirmer {
@@ -88,7 +110,7 @@ impl Confirmer {
         keys: &[LookupKey],
     ) -> Result<Vec<IdState>, RequestError> {
         if !self.current_endpoints.lock().contains(&endpoint) {
-            wait_until_current(pool, endpoint).await?;
+            wait_for_new_block(pool, endpoint).await?;
             self.current_endpoints.lock().push(endpoint);
         }
         request_lookups(pool, endpoint, keys).await

@@ -1,6 +1,7 @@
 //! The HTTP API of one mock validator.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -218,6 +219,7 @@ impl Validator {
         let peers = (0..self.chain.keys.genesis.get_validator_count() as u16).map(ValidatorIndex);
         let health = Health {
             network_slot: finalized_slot,
+            time_ms: get_unix_time_ms() - self.chain.lag_ms.load(Ordering::Relaxed),
             stall_ms: 60_000 * u64::from(is_cut_off || self.chain.state.lock().is_halted),
             unresponsive: Vec::from_iter(peers.filter(|peer| is_cut_off && *peer != self.index)),
             ..Health::default()

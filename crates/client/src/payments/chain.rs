@@ -26,6 +26,8 @@ pub(crate) enum Operation {
     Retry,
     Cancel,
     LookUp,
+    /// Like `LookUp`, before a renewal is signed. The ledger decides that, so no absence of it is confirmed.
+    PrepareRenewal,
     /// Completes the result of a signed transfer, and sends nothing.
     Resolve,
 }
@@ -76,6 +78,8 @@ struct Retries {
     is_cancelled: bool,
     /// The own id that the marker of a closed branch states.
     first_id: Option<[u8; 16]>,
+    /// The result of an id whose use is not known. Only the payment under another id outranks it.
+    open_result: Option<PaymentResult>,
 }
 
 pub(crate) struct Chain {
@@ -174,7 +178,7 @@ impl Chain {
     pub fn get_action(&self) -> Action {
         match (self.stage, self.operation) {
             (Stage::Migration, _) => Action::Migrate,
-            (Stage::WholeId, _) => Action::LookUp,
+            (Stage::WholeId, _) | (Stage::RenewalId, Operation::PrepareRenewal) => Action::LookUp,
             (Stage::RetryLookup, _) => match self.get_retry_action() {
                 Some(_) => Action::LookUp,
                 None => Action::Confirm,
@@ -183,7 +187,9 @@ impl Chain {
             (_, Operation::Cancel) => Action::Mark(Marker::Cancel),
             (Stage::RenewalId, _) if self.payment.previous_date_ms.is_none() => Action::Confirm,
             (_, Operation::Submit | Operation::Retry) => Action::Pay,
-            (_, Operation::LookUp | Operation::Resolve) => Action::LookUp,
+            (_, Operation::LookUp | Operation::PrepareRenewal | Operation::Resolve) => {
+                Action::LookUp
+            }
         }
     }
 
@@ -270,6 +276,7 @@ impl Chain {
                     has_retried: false,
                     is_cancelled: false,
                     first_id: None,
+                    open_result: None,
                 }));
                 Stage::RetryLookup
             }
@@ -286,6 +293,11 @@ impl Chain {
             }
             (Stage::WholeId, PaymentStatus::Unknown) if result.error.is_none() => {
                 return Some(PaymentStatus::Expired { is_final: false }.into());
+            }
+            (Stage::RenewalId, _)
+                if self.operation == Operation::PrepareRenewal && result.applied.is_none() =>
+            {
+                return Some(PaymentStatus::Expired { is_final: true }.into());
             }
             (Stage::RenewalId, status) if self.get_action() == Action::Confirm => {
                 if status == PaymentStatus::Unknown && result.error.is_none() {
@@ -334,6 +346,7 @@ impl Chain {
             PaymentStatus::Conflict if is_branch && first_id.is_some() => {
                 retries.first_id = first_id
             }
+            PaymentStatus::Cancelled if retries.open_result.is_some() => {}
             _ if result.applied.is_some() => return Some(result),
             // The ledger decides that use, so no unproved answer prevents it.
             _ if action == Action::LookUp && retry_action.is_some() => {
@@ -342,12 +355,15 @@ impl Chain {
             }
             _ if action != Action::Confirm => return Some(result),
             PaymentStatus::Unknown if result.error.is_none() => {}
-            PaymentStatus::Pending => return Some(result),
-            _ => return Some(retries.build_open_result(&result.reason)),
+            PaymentStatus::Pending => retries.open_result = Some(result),
+            _ => retries.open_result = Some(retries.build_open_result(&result.reason)),
         }
         retries.positions.pop();
         if !retries.positions.is_empty() {
             return None;
+        }
+        if let Some(result) = retries.open_result.take() {
+            return Some(result);
         }
         // Each retry that this release sends has closed the branch of a derived id before.
         if has_derived_id && (self.operation != Operation::Resolve || retries.first_id.is_some()) {

@@ -6,7 +6,6 @@
 use super::Verdict;
 use crate::{AbsenceClaim, IdKind, Marker, Parameters, TransferKey, TransferRef};
 
-const MINUTE_MS: u64 = 60_000;
 const DAY_MS: u64 = 86_400_000;
 /// How far a signer's clock may be ahead of the chain, if an eighth of the window is no less.
 const MAX_CLOCK_LEAD_MS: u64 = 600_000;
@@ -135,10 +134,9 @@ impl IdUse {
         }
         if parameters.is_deadline_of_earlier_day(self.expires_at_ms, date_ms) {
             // A stated expiry of this form is signed 1 ms later. Release 0.5.0 signed it unchanged.
-            return Some(match self.expires_at_ms + 1 == expires_at_ms {
-                true => Verdict::Finalized,
-                false => Verdict::Duplicate,
-            });
+            let may_be_own =
+                self.expires_at_ms + 1 == expires_at_ms && self.timestamp_ms >= date_ms;
+            return (!may_be_own).then_some(Verdict::Duplicate);
         }
         // A signer whose clock is ahead has its attempt stamped before the date.
         let is_before_date = self
@@ -154,16 +152,12 @@ impl IdUse {
             claim.expires_at_ms,
             parameters.get_deduplication_window_ms(),
         );
-        // A retry with a deadline from the clock, unless it can be a renewal to the stored date of the use.
-        let own_date_ms = compute_implied_date_ms(self.expires_at_ms, parameters);
-        let min_delay_ms = match own_date_ms.is_multiple_of(MINUTE_MS) {
-            true => parameters.get_renewal_step_ms(),
-            false => 0,
-        };
-        let delay_ms = deadline_ms.checked_sub(self.expires_at_ms);
-        if delay_ms.is_some_and(|delay_ms| {
-            (min_delay_ms..=window_ms / RETRY_DELAY_DIVISOR).contains(&delay_ms)
-        }) {
+        // A retry with a deadline from the clock. Two renewals to one time are less than a step apart.
+        let retry_delays_ms = parameters.get_renewal_step_ms()..=window_ms / RETRY_DELAY_DIVISOR;
+        let is_retry = (deadline_ms.checked_sub(self.expires_at_ms))
+            .is_some_and(|delay_ms| retry_delays_ms.contains(&delay_ms));
+        // A stated expiry can be signed 1 ms later.
+        if is_retry || self.expires_at_ms.checked_sub(1) == Some(deadline_ms) {
             return Some(Verdict::Finalized);
         }
         // No date precedes its deadline by more than a window.
