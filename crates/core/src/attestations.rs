@@ -92,12 +92,15 @@ pub(crate) struct Attestations {
     queues: [CheckQueue; CheckScope::ALL.len()],
 }
 
-/// Runs one check at a time, and shares that time equally among the requesters.
+/// Runs one check at a time. It shares that time equally between coverage claims and the other
+/// assertions, and each part among the requesters.
 #[derive(Default)]
 struct CheckQueue {
     requesters: BTreeMap<RequesterKey, Requester>,
     /// The `virtual_time_ms` at which the latest check started.
     virtual_time_ms: u64,
+    /// The time of the last check of a coverage, minus that of the checks since.
+    coverage_lead_ms: u64,
     running_check: Option<RunningCheck>,
     next_check_ms: u64,
 }
@@ -271,6 +274,10 @@ impl CheckQueue {
             .expect("each check is reported once");
         let duration_ms = context.now.monotonic_ms - started_ms;
         self.next_check_ms = context.now.monotonic_ms + get_attestation_pause_ms(duration_ms);
+        self.coverage_lead_ms = match requester.is_coverage {
+            true => duration_ms + 1,
+            false => self.coverage_lead_ms.saturating_sub(duration_ms + 1),
+        };
         self.requesters
             .entry(requester)
             .or_default()
@@ -291,11 +298,15 @@ impl CheckQueue {
         let is_checkable = |queued: &QueuedAssertion| queued.is_checkable(context);
         let waiting = (self.requesters.iter_mut())
             .filter(|(_, requester)| requester.queue.front().is_some_and(is_checkable));
-        if let Some((&key, requester)) =
-            waiting.min_by_key(|(_, requester)| requester.virtual_time_ms)
-            && (outbox.timers)
-                .poll_deadline(Timer::Attestation, self.next_check_ms, context.now)
-                .is_ready()
+        let is_coverage_due = self.coverage_lead_ms == 0;
+        if let Some((&key, requester)) = waiting.min_by_key(|(key, requester)| {
+            (
+                key.is_coverage != is_coverage_due,
+                requester.virtual_time_ms,
+            )
+        }) && (outbox.timers)
+            .poll_deadline(Timer::Attestation, self.next_check_ms, context.now)
+            .is_ready()
             && let Some(QueuedAssertion { assertion, .. }) = requester.queue.pop_front()
         {
             self.virtual_time_ms = self.virtual_time_ms.max(requester.virtual_time_ms);

@@ -32,7 +32,7 @@ fn an_absence_that_ends_in_the_next_slots_waits_for_them() {
 
 /// KB670.
 #[test]
-fn an_absence_waits_for_at_most_one_coverage_claim_of_each_validator() {
+fn absences_get_as_much_time_as_the_coverage_claims_of_all_validators() {
     let mut harness = Harness::start_voter();
     let senders = [harness.quorum.0[0], harness.quorum.0[1]];
     let coverage = Assertion::Coverage(CoverageClaim {
@@ -46,11 +46,16 @@ fn an_absence_waits_for_at_most_one_coverage_claim_of_each_validator() {
         harness.deliver_message(sender, Message::AttestationRequest(coverage.clone()));
     }
     let absences = Assertion::Absences(Vec::new());
-    harness.deliver_message(senders[0], Message::AttestationRequest(absences.clone()));
-    for _ in senders {
-        harness.run_replica(Some(Input::AssertionChecked(CheckScope::LiveIndex, None)));
-        harness.advance_clock(10);
+    for _ in 0..3 {
+        harness.deliver_message(senders[0], Message::AttestationRequest(absences.clone()));
     }
-    assert_eq!(harness.checked_assertions.len(), 1 + senders.len());
-    assert!(harness.checked_assertions.contains(&absences));
+    // The first coverage takes 2 ms, which counts as much as three checks within a millisecond.
+    harness.skip_time(2);
+    for _ in 0..4 {
+        harness.run_replica(Some(Input::AssertionChecked(CheckScope::LiveIndex, None)));
+        harness.skip_time(20);
+        harness.run_replica(None);
+    }
+    let expected = [&coverage, &absences, &absences, &absences, &coverage];
+    assert_eq!(Vec::from_iter(&harness.checked_assertions), expected);
 }
