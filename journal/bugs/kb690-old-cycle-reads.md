@@ -15,6 +15,10 @@ Rejected: charging the decoded state to the client. Its size is unknown before t
 **Tests.** `crates/api/tests/memory` runs every route of a validator and of an observer under a counting allocator, with 96 readers that wait for the storage, cancel, stall or read slowly, and then all routes at once.
 The peak must stay within the limit, and what remains at rest within the charge, each with a fixed allowance for caches and running jobs. A route of the OpenAPI document without a probe fails it.
 
+It fails on release 0.5.0, at the state of an old cycle and, run alone, at the JSON of a recent block. The tester's script now peaks at 57 MiB.
+One validator with 20,000 members, 16 currencies and 16 cycles peaked at 736 MiB, with 238 charged, under 100 fast and 8 slow readers on each of 13 read routes at once. Its payments were only 4,000 a second.
+On three busy cores, the 100 concurrent reads of an old cycle's whole state did not finish in those 45 s.
+
 **Cost.** Old cycles are read one at a time instead of two. `/v1/settlement/state` measures the snapshot before it encodes it.
 
 **Not covered.** A queued job for receipts or for a statement's page still keeps its recent block, or that block's batches, after the cache has dropped it. All requests share such a block.

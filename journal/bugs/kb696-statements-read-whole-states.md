@@ -9,4 +9,6 @@ A read of the state still compares the chain hash, and so does an open whose slo
 
 Rejected: the chain hash in the header. It needs a new format, which helps no existing file, and which release 0.5.0 could not read after a rollback.
 
+In the tester's script a file now costs 1.7 ms and 79 kB. An earlier run on an overloaded machine ended with an aborted statement, whose cause was not traced.
+
 **Tests.** `a_statement_reads_no_snapshot`, `the_file_of_a_fork_is_not_served`. **Cost.** The scan no longer finds a damaged snapshot. The first read of that state does, and has the file rebuilt.

@@ -32,4 +32,6 @@ Rejected: a permit for each private encoding. Eight permits of 42 MB, and twice 
 
 **Tests.** `crates/api/tests/memory` ([KB690](kb690-old-cycle-reads.md)), and `the_json_of_a_block_in_parts_equals_the_whole`.
 
+The tester's 160 readers now take 208 MiB, against 189 with binary reads, and the halt with 32 auditors passes.
+
 **Cost.** JSON that is not shared is encoded on the I/O thread, in its client's share of that thread. A slow reader no longer has its block encoded and hashed again every 500 ms.
