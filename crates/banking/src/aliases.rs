@@ -146,8 +146,11 @@ pub(crate) async fn find_uncancellable_ids(
     let window_ms = configuration.get_parameters().get_deduplication_window_ms();
     let recent_days = now_ms.saturating_sub(window_ms) / DAY_MS..=now_ms / DAY_MS + 1;
     let list_dated_keys = |query: &IdQuery| {
+        // The client rejects these by itself.
+        let may_be_uetr = !network.client_config.has_ledger_ids
+            && configuration.has_gateway(query.key.key.debtor_member);
         let mut dates_ms = match query.date_ms {
-            _ if query.reference.is_empty() => Vec::new(),
+            _ if query.reference.is_empty() || may_be_uetr => Vec::new(),
             Some(date_ms) => vec![date_ms, date_ms - date_ms % DAY_MS],
             None => Vec::from_iter(recent_days.clone().map(|day| day * DAY_MS)),
         };
