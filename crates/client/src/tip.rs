@@ -67,7 +67,7 @@ fn is_stalled(health: &Health, configuration: &Configuration) -> bool {
 
 /// Waits until `endpoint` states that it has every slot that was final before the call. One that was cut off
 /// a moment ago still seems to be at the tip, so it must also finalize a further slot, or know of a halt.
-/// It has no timeout.
+/// One in a partial partition can pass both while it lags. It has no timeout.
 pub(crate) async fn wait_until_current(
     pool: &Pool,
     endpoint: EndpointIndex,

@@ -605,3 +605,36 @@ fn delayed_reviews_do_not_schedule_a_set_that_has_stopped() -> Verdict {
     }
     Ok(())
 }
+
+/// The remainder of KB860 and KB861: a record that is already in a proposal cannot be withdrawn.
+#[test]
+#[should_panic = "KB860: proposed reviews scheduled a set that has stopped"]
+fn proposed_reviews_do_not_schedule_a_set_that_has_stopped() {
+    let get_latest_validators = || -> Verdict<_> {
+        let mut simulation = start_network(Scenario::new(1, 4).with_changes(4), 2_000)?;
+        let split = simulation.start_fault(Fault::Link {
+            from: (4..6).into(),
+            to: (6..8).into(),
+            effect: LinkEffect::Disconnect,
+        })?;
+        simulation.plan_change(0, REPLACE_ALL);
+        simulation.run_for(15_000)?;
+        simulation.end_fault(split)?;
+        // Proposals go on for a window, and none is finalized.
+        let all = simulation.get_all();
+        let selector = Selector::new(&[MessageClass::CommitVote]);
+        let halt = simulation.start_fault(drop_selected(all, all, selector))?;
+        simulation.run_for(10_000)?;
+        assert_eq!(simulation.get_latest_validators(), (0..4).into());
+        simulation.start_fault(Fault::Crash((4..8).into(), Crash::Kill))?;
+        simulation.run_for(10_000)?;
+        simulation.end_fault(halt)?;
+        simulation.run_for(20_000)?;
+        Ok(simulation.get_latest_validators())
+    };
+    assert_eq!(
+        get_latest_validators().unwrap(),
+        (0..4).into(),
+        "KB860: proposed reviews scheduled a set that has stopped"
+    );
+}
