@@ -102,8 +102,13 @@ async fn a_large_statement_part_is_read_over_a_slow_link() {
     });
     let last_slot = network.get_finalized_slot();
     let mut follower = client.follow_statement(MemberId(0), Slot(1), Some(last_slot));
-    while (follower.next_part().await)
-        .expect("the link delivers without a pause")
-        .is_some()
-    {}
+    loop {
+        match follower.next_part().await {
+            Err(error) if error.to_string().contains("no response within") => {
+                panic!("the link delivers without a pause: {error}")
+            }
+            Ok(None) => return,
+            result => drop(result.unwrap()),
+        }
+    }
 }
