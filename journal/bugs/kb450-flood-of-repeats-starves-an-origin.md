@@ -60,4 +60,20 @@ A halt reproduces it in every seed: `bench halt --outage-s 4 --duration-s 24` wi
 | All fixes | 13.5, 16.4, 12.2, infinite | 1, 0, 0, 3,373 |
 | Also standbys while the chain is behind | 13.7, 13.6, 13.4, infinite | 3, 0, 0, 25,975 |
 
-Standbys are not kept. Seed 11 met the target with them, but it then had no long stall. Why the catch-up is slow was not isolated. Seed 2 of the halt was the known miss. On the release candidate its maximum is 12.8 s, which meets the limit, while seeds 1 and 3 to 7 have 19.6 s or more. So seed 1 is the known miss, and seed 2 still runs.
+Standbys are not kept. Seed 11 met the target with them, but it then had no long stall. Why the catch-up is slow was not isolated. Seed 2 of the halt was the known miss. On the release candidate its maximum is 12.8 s, which meets the limit, while seeds 1 and 3 to 7 have 19.6 s or more. So seed 1 was the known miss. Since KB700's fix, seed 2 is one too.
+
+## The cause of the 40 coin slots, and an attempt that is not kept
+
+Faulty validators time out the leader views of a whole window in advance. `join_timeouts` (L4) joins fewer than `f + 1` timeouts if the other live validators are no quorum, and does so in every slot.
+So a validator that sees one honest peer down, as at the start of a halt, times out up to `W` slots. With the faulty `f`, all others must join it.
+Four validators show it: with one `PrematureTimeouts` and a window of 64, pausing another for 1 s costs 52 coin slots.
+
+**The patch** applies that rule only when `skip_leaders` applies its own: in an imminent slot, from `EARLY_TIMEOUT_LEAD_MS` before its start. The four validators then have at most 16 coin slots. Commit 09afbdd8 has it and that test, and was reverted because a whole `check-targets` could not run in time.
+
+| The halt, seeds 1 to 8 | Coin slots | p50, s | Maximum, s (limit 14) |
+|---|---|---|---|
+| Without it | 39 to 43; seed 3 has 8 | 4.3 to 4.8; seed 3 has 1.8 | 18.4, infinite, 25.6, 25.8, 24.1, 23.2, 25.0, 17.8 |
+| With it | 6 to 12 | 1.7 to 3.6 | 17.8, 15.1, 24.5, 22.5, 19.1, 14.2, 20.5, 14.4 |
+
+With it, `halt --outage-s 20` met its limit (66.6 s; the known miss is infinite), and `asynchrony`, `fallback-storm`, `max-faults` and `region-outage` had no regression. 600 random seeds passed.
+No seed meets the limit yet. Banks with an honest home validator wait at most 13.3 s, and seed 2's chain still stalls for 1 to 2 s several times while it catches up.

@@ -10,3 +10,13 @@ So the queues need no budget of their own: an entry has about 130 bytes, and the
 **Tests.** `a_relay_keeps_one_copy_of_a_repeated_offer` counts allocations for both routes. Also `an_offer_leaves_the_relay_with_the_pool`, and the simulator's `RelayFlooder`.
 
 **Cost.** One pass over the queued entries in each slot.
+
+It also makes seed 2 of KB450's halt a known miss. The changes to the relay queue alone move that seed; KB703's does not. The maximum latency in seconds, whose limit is 14, with one run for each of seeds 1 to 8:
+
+| Variant | Seeds 1 to 8 |
+|---|---|
+| 0.5.0 | 21.1, 12.8, infinite, 22.8, 24.9, 19.6, 20.8, 18.1 |
+| With this fix | 18.4, infinite, 25.6, 25.8, 24.1, 23.2, 25.0, 17.8 |
+| The same, but expired entries stay queued | 19.9, 14.6, and infinite in the other six |
+
+In seed 2, 24 of 138,216 transfers are unfinished at the end. The first two rows each have one seed that escapes KB450's window of coin views (2 and 3), so eight seeds do not tell this loss from chance.
