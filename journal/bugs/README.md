@@ -21,7 +21,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB42](kb42-shifted-csv-columns.md) | An unquoted delimiter shifted a row's values | Partly fixed |
 | [KB43](kb43-lagging-validators-hide-the-tip.md) | Three lagging validators hid the healthy one | Partly fixed |
 | [KB44](kb44-rewritten-references.md) | A rewritten reference was paid again | Partly fixed |
-| [KB45](kb45-reused-id-with-other-content.md) | A reused id with other content did not stop its file | Fixed |
+| [KB45](kb45-reused-id-with-other-content.md) | A reused id with other content did not stop its file | Partly fixed |
 | [KB72](kb72-pending-memory.md) | Pending transfers took ten times their budget, and each restart added a copy | Fixed |
 | [KB116](kb116-history-of-another-chain.md) | The index adopted the history of an abandoned chain | Partly fixed |
 | [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Fixed |

@@ -38,16 +38,13 @@ Tests: `an_unpaid_batch_refuses_its_edit_at_any_age_and_can_be_renewed_and_exten
 
 ## Rows that were paid without a marker
 
-A file whose paid rows were all edited, or whose extension was, was recognized only within three windows of the switch.
+A file whose paid rows were all edited, or whose extension was, is recognized only within three windows of the switch. This stays open: the name enters an id only through a hash with the row's content, so nothing short of every debit shows it.
 
-**Fix.** Before a new marker, the command reads the debtor's whole statement if that has at most 20,000 transfers, and refuses the file if a payment under its name is missing from it. That includes payments by a retry, which a second model tester found missing.
-
-**Open for longer statements.** The name enters an id only through a hash with the row's content, so nothing short of every debit shows it.
-
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Read the whole statement at any length | Every new name would cost the member's history: 31 MB for each 200,000 transfers, growing for ever |
+| Read the whole statement before each new marker, if it has at most 20,000 transfers | Built, and undone. A model tester showed that the cost is in slots: 1.2 s at slot 1,500 and 6.0 s at slot 6,000 with a cold store of 20 ms, against 0.3 s. An outage of that store also stopped every new name |
+| Read only recent slots | Not built: minutes of history would not reveal yesterday's file |
 | Refuse each new name until the bank states that it is new | Every job would pass that option always, also for the edited file |
 
-Tests: `a_name_that_was_paid_without_a_marker_refuses_a_file_whose_rows_are_all_edited`. `a_long_statement_reveals_a_name_that_was_paid_without_a_marker` is expected to fail.
-Cost: a new name or an extension needs a validator that serves statements, and reads up to 20,000 transfers.
+The check near the switch now also recognizes a row that its retry paid: `a_row_that_its_retry_paid_without_a_marker_refuses_its_edit_after_the_switch`.
+`a_name_that_was_paid_without_a_marker_refuses_a_file_whose_rows_are_all_edited` is expected to fail.

@@ -25,8 +25,6 @@ use crate::row_result::describe_content;
 use crate::statement::{StatementReader, list_unsigned_transfers};
 use crate::time::TimeMs;
 
-/// A new name is compared with a debtor's whole statement if that has at most this many transfers.
-const MAX_WHOLE_STATEMENT_COUNT: u64 = 20_000;
 const DRY_RUN_ADVICE: &str = "To pay the rest, run the file exactly as it was first submitted with --dry-run, and submit that output without --batch-id: it has the same ids, so no row is paid twice";
 
 /// What a run may do with the rows of a batch.
@@ -273,9 +271,8 @@ impl<'a> Batch<'a> {
             return Ok(Some(Permission::LookUp));
         }
         self.require_decided_uses(uses)?;
-        let has_cancelled_row = (uses.iter()).any(|row_use| matches!(row_use, RowUse::Cancelled));
         let evidence = match (
-            (self.find_omitted_payment(debtor, switch_slot, has_cancelled_row)).await?,
+            self.find_omitted_payment(debtor, switch_slot).await?,
             paid_index,
         ) {
             (Some(description), _) => format!("{description}, which this file lacks"),
@@ -324,16 +321,16 @@ impl<'a> Batch<'a> {
         self.client.visit_lookups(&keys, check_lookup).await
     }
 
-    /// Describes a payment under this name that the file lacks. It reveals a file in which every paid row is edited.
-    ///
-    /// It reads the debtor's whole statement if that is short. Otherwise it reads from the horizon of the file's
-    /// first date, if that precedes `switch_slot` or the file `has_cancelled_row`.
+    /// Describes a payment under this name that the file lacks, since the horizon of its first date,
+    /// if that precedes `switch_slot`. It reveals a file in which every paid row is edited.
     async fn find_omitted_payment(
         &self,
         debtor: MemberId,
         switch_slot: Slot,
-        has_cancelled_row: bool,
     ) -> Result<Option<String>> {
+        if switch_slot <= Slot(1) {
+            return Ok(None);
+        }
         let configuration = self.client.get_configuration();
         let dates_ms = self
             .rows
@@ -343,28 +340,14 @@ impl<'a> Batch<'a> {
             compute_horizon_ms(date_ms, configuration.get_parameters())
         });
         let finalized_slot = self.client.get_finalized_slot().await?;
-        let mut first_slot = None;
-        if switch_slot > Slot(1) || has_cancelled_row {
-            let slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
-                .max(configuration.get_last_version_1_slot().next());
-            if slot < switch_slot {
-                self.refuse_unnamed_payments(debtor, horizon_ms).await?;
-            }
-            first_slot = (slot < switch_slot || has_cancelled_row).then_some(slot);
-        }
-        let transfer_count = self
-            .client
-            .count_statement_transfers(debtor, finalized_slot);
-        match transfer_count.await? {
-            0 => return Ok(None),
-            1..=MAX_WHOLE_STATEMENT_COUNT => first_slot = Some(Slot(1)),
-            _ => {}
-        }
-        let Some(first_slot) = first_slot else {
+        let first_slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
+            .max(configuration.get_last_version_1_slot().next());
+        if first_slot >= switch_slot {
             return Ok(None);
-        };
+        }
+        self.refuse_unnamed_payments(debtor, horizon_ms).await?;
         let range = Range {
-            from_slot: Some(first_slot.max(self.client.find_statement_start(debtor))),
+            from_slot: Some(first_slot),
             to_slot: Some(finalized_slot),
             ..Range::default()
         };

@@ -12,7 +12,6 @@ mod submission;
 
 pub(crate) use context::Identity;
 pub use context::MigrationProgress;
-pub(crate) use debits::{count_transfers, find_first_slot};
 pub(crate) use decision::Selection;
 pub(crate) use markers::encode_marker;
 pub(crate) use submission::{Caller, Submissions};

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    IdKind, MemberId, Parameters, Slot, ToSigningKey, Transfer, TransferBody, TransferKey,
+    IdKind, MemberId, Parameters, ToSigningKey, Transfer, TransferBody, TransferKey,
 };
 
 use self::chain::Operation;
 use self::run::Run;
 pub(crate) use self::walk::Walk;
-use crate::identity::{count_transfers, find_first_slot};
 use crate::signing::sign_without_blocking;
 use crate::{
     Client, Error, Finality, Lookup, LookupKey, MigrationProgress, Payment, PaymentResult,
@@ -254,20 +253,6 @@ impl Client {
     ) -> Result<Option<(Transfer, Finality)>, Error> {
         let id_use = self.get_identity().look_up_markers(&[key]).await?.remove(0);
         Ok(id_use.map(|id_use| (id_use.transfer, *id_use.finality)))
-    }
-
-    /// Returns how many transfers the statement of `member` has through `last_slot`. It reads only that slot.
-    pub async fn count_statement_transfers(
-        &self,
-        member: MemberId,
-        last_slot: Slot,
-    ) -> Result<u64, Error> {
-        count_transfers(&self.history_pool, member, last_slot).await
-    }
-
-    /// Returns the first slot of the statement of `member`, as far as the proved configurations show it.
-    pub fn find_statement_start(&self, member: MemberId) -> Slot {
-        find_first_slot(&self.pool.verifier, member).unwrap_or(Slot(1))
     }
 
     /// Imports the ids that `member` used before protocol version 4, after which the ledger accepts its

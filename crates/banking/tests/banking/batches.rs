@@ -212,10 +212,6 @@ async fn a_name_that_version_4_paid_without_a_marker_refuses_an_edit() {
     );
     assert_refused(
         fixture.submit_text(&format_batch(&[1, 3]), 0).await,
-        "which this file lacks",
-    );
-    assert_refused(
-        fixture.submit_text(&format_batch(&[1, 2, 3]), 0).await,
         "line 2 is paid",
     );
     assert_eq!(fixture.list_paid_amounts().await, [1, 2]);
@@ -223,23 +219,30 @@ async fn a_name_that_version_4_paid_without_a_marker_refuses_an_edit() {
 
 /// KB6.
 #[tokio::test]
+#[should_panic = "the edited file is paid"]
 async fn a_name_that_was_paid_without_a_marker_refuses_a_file_whose_rows_are_all_edited() {
     let fixture = Fixture::start_with_payments(&format_batch(&[1, 2]), 100).await;
-    assert_refused(
-        fixture.submit_text(&format_batch(&[3, 4]), 0).await,
-        "which this file lacks",
-    );
+    let result = fixture.submit_text(&format_batch(&[3, 4]), 0).await;
+    assert!(result.is_err(), "the edited file is paid");
 }
 
 /// KB6.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic = "the edited file is paid"]
-async fn a_long_statement_reveals_a_name_that_was_paid_without_a_marker() {
-    let fixture = Fixture::start_with_payments(&format_batch(&[1]), 100).await;
-    let rows = (0..20_000).map(|index| format!("R{index},1,5,EUR\n"));
-    (fixture.pay_text(&(HEADER.to_owned() + &String::from_iter(rows)), 0)).await;
-    let result = fixture.submit_text(&format_batch(&[2]), 0).await;
-    assert!(result.is_err(), "the edited file is paid");
+#[tokio::test]
+async fn a_row_that_its_retry_paid_without_a_marker_refuses_its_edit_after_the_switch() {
+    let fixture = Fixture::connect_mock(
+        MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(1)).await,
+    );
+    fixture.mock.set_lag_ms(0).await;
+    switch_to_version_4(&fixture).await;
+    let id = fixture.parse_rows(&format_batch(&[1]), 0, None)[0]
+        .get_key()
+        .id;
+    let retry_id = uuid::Uuid::from_bytes(delmora_types::derive_retry_id(&id, 1));
+    (fixture.pay_text(&format!("{HEADER}{retry_id},1,1,EUR\n"), 0)).await;
+    assert_refused(
+        fixture.submit_text(&format_batch(&[2]), 0).await,
+        "which this file lacks",
+    );
 }
 
 /// KB614.

@@ -419,23 +419,6 @@ async fn one_listed_validator_does_not_prevent_the_signing_of_a_renewal() {
     }
 }
 
-/// KB6.
-#[tokio::test]
-async fn a_row_that_its_retry_paid_without_a_marker_refuses_its_edit() {
-    let (fixture, mut output) = (start_capped(4).await, Vec::new());
-    let text = format!("{BATCH_HEADER}1,7,EUR\n");
-    write_rows(&fixture.parse_rows(&text, 0, None), &mut output).unwrap();
-    let output = str::from_utf8(&output).unwrap();
-    assert_counts(fixture.submit_text(output, 0).await, &[(LimitExceeded, 1)]);
-    fixture.mock.set_cap_enforcement(false).await;
-    assert_counts(retry_text(&fixture, output, None).await, &[(Finalized, 1)]);
-    let error = (fixture.submit_text(&text.replace('7', "8"), 0).await).unwrap_err();
-    assert!(
-        error.to_string().contains("which this file lacks"),
-        "{error}"
-    );
-}
-
 /// KB45.
 #[tokio::test]
 #[should_panic = "a row beside the conflict is paid"]

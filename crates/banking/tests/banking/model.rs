@@ -40,6 +40,8 @@ struct Payment {
     /// The first date, then those of its renewals.
     dates_ms: Vec<u64>,
     is_replaced: bool,
+    /// Whether it was submitted under a later date without `--previous-date`, which has the bytes of a second payment.
+    has_unlinked_date: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +99,7 @@ impl Model {
             batch_id,
             dates_ms: vec![date_ms],
             is_replaced: false,
+            has_unlinked_date: false,
         });
     }
 
@@ -205,6 +208,11 @@ impl Model {
     async fn run_commands(&mut self, index: usize) {
         let command_count = self.random.random_range(1..=3);
         let commands = Vec::from_iter((0..command_count).map(|_| self.generate_command(index)));
+        self.payments[index].has_unlinked_date |= commands.iter().any(|command| {
+            command.operation == Operation::Submit
+                && command.date_index > 0
+                && !command.has_previous_date
+        });
         let statuses = join_all(commands.iter().map(|command| self.run_command(*command))).await;
         for (command, status) in commands.into_iter().zip(statuses) {
             let Some(status) = status.filter(|status| status.is_final()) else {
@@ -248,9 +256,8 @@ impl Model {
         (0..LISTED_COUNT).for_each(|index| self.mock.set_behavior(index, Behavior::Honest));
         self.mock.finalize_transfers(&received).await;
         self.timeout = Duration::from_secs(60);
-        // A later date without `--previous-date` has the bytes of a second payment, which this model never makes.
-        self.has_unique_ids = true;
         for payment_index in 0..self.payments.len() {
+            self.has_unique_ids = self.payments[payment_index].has_unlinked_date;
             let answer_count = self.answers.len();
             for amount_minor in AMOUNTS_MINOR {
                 let command = Command {

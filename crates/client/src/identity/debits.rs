@@ -81,7 +81,7 @@ impl DebitReader {
 
 /// Returns the first slot of the statement of `member`, or `None` if no proved configuration has one.
 /// Protocol version 1 has no statements, and the ledger forgets none of its ids.
-pub(crate) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Option<Slot> {
+pub(super) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Option<Slot> {
     let latest = Some(verifier.get_configuration())
         .filter(|latest| latest.get_rules().has_execution_summary())?;
     let first = iter_configurations(verifier)
@@ -94,7 +94,7 @@ pub(crate) fn find_first_slot(verifier: &ProofVerifier, member: MemberId) -> Opt
 }
 
 /// Returns how many transfers `member` has sent and received through `last_slot`. It reads only that slot.
-pub(crate) async fn count_transfers(
+pub(super) async fn count_transfers(
     pool: &Arc<Pool>,
     member: MemberId,
     last_slot: Slot,

@@ -308,7 +308,10 @@ async fn only_an_expired_body_is_renewed_and_only_once() {
         panic!("{renewals:?}")
     };
     let offset_ms = permanent.as_ref().get_expires_at_ms() - expires_at_ms;
-    assert!(offset_ms < 10_000, "{offset_ms}");
+    assert_eq!(
+        offset_ms,
+        (bodies[1].expires_at_ms as i64 - expires_at_ms as i64).rem_euclid(9_973) as u64
+    );
     for (transfer, id, date_ms) in [
         (permanent, [2; 16], now_ms + offset_ms),
         (dated, derive_renewal_id(&dated_id), now_ms),
