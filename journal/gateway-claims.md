@@ -33,7 +33,7 @@ The first build submitted each transaction's own marker. In a batch of 10,000 pa
 | Claims, dated ids | up to 3 | 429, 430, 429 | 556, 558, 554 | 3.0, 3.3, 3.0 |
 
 **A payment takes one more slot, about 260 ms here,** and more on a real network, where it is a second finalization.
-With permanent ids that is the price of KB508 alone, and a transaction with a UETR, no `TxId` and the `EndToEndId` `NOTPROVIDED` does not pay it.
+With permanent ids that is the price of KB508 alone, and only a transaction with a `TxId` pays it. The measured build also claimed by the `EndToEndId` alone, which KB831 removed.
 Sending claim and payment together would avoid the slot, but the form without a UETR could then come first and both would be paid.
 
 At higher rates, with permanent ids. The middle column is the new gateway with a message that needs no claim. Each cell has the three medians in ms, then the CPU seconds of the gateway and of the validators for a run of 6 s.
@@ -49,5 +49,5 @@ A claim costs the validators about as much as a payment, and the four cores were
 
 - A claim expires with its dated id. A form that comes over 34 hours after a re-dated UETR, or over 18 hours after another identifier, may be paid again. Permanent claims would double the ids that validators keep for ever, which dated ids exist to avoid.
 - A payment that 0.5.0 made has no claim until it is resent to a new gateway.
-- Among more than three payments of one date, amount, accounts and `EndToEndId`, the later ones are protected only by their `TxId`.
+- A model tester's finds in the first build, and one that is open, are in [KB831](bugs/kb831-claims-join-distinct-payments.md).
 - A form that changes both its date and its identifiers shares no claim with the first.

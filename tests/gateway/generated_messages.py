@@ -110,7 +110,7 @@ class Transaction:
         self.uetr = str(uuid.UUID(int=generator.getrandbits(128), version=4))
         self.reference = generator.choice([[str(amount), f"00{amount}"], [f"TX {amount}", f"TX  {amount}"]])
         # The identifiers that its forms may state. One that always has a UETR may also change its date.
-        self.strengths = generator.choice([[2], [1], [0], [1, 2], [0, 1, 2]])
+        self.strengths = generator.choice([[2], [1], [0], [1, 2], [1, 2]])
 
     def remove_new_spellings(self) -> None:
         """Leaves the spellings that release 0.5.0 accepts."""

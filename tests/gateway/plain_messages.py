@@ -48,9 +48,11 @@ def write_transfer(
     return wrap_text("CdtTrfTxInf", "".join(parts))
 
 
-def write_return(uetr: str, return_id: str | None, amount: str, original_amount: str | None = None) -> str:
+def write_return(
+    uetr: str | None, return_id: str | None, amount: str, original_amount: str | None = None, original_ids: str = ""
+) -> str:
     parts = [
-        wrap_text("RtrId", return_id) + wrap_text("OrgnlUETR", uetr),
+        wrap_text("RtrId", return_id) + original_ids + wrap_text("OrgnlUETR", uetr),
         write_amount("OrgnlIntrBkSttlmAmt", original_amount) + write_amount("RtrdIntrBkSttlmAmt", amount),
         wrap_text("IntrBkSttlmDt", get_date()) + write_agent("InstgAgt", 0) + write_agent("InstdAgt", 1),
     ]

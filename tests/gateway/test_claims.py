@@ -11,7 +11,7 @@ import pytest
 
 from iso_messages import generate_uetr, post_message
 from network import Network, send_request, start_network, wait_until
-from plain_messages import get_date, write_message, write_return, write_transfer
+from plain_messages import get_date, wrap_text, write_message, write_return, write_transfer
 
 PAID = "ACSC"
 WINDOW_S = 20
@@ -75,7 +75,14 @@ def test_a_uetr_is_one_payment_under_any_date(bank: Bank) -> None:
     assert bank.list_new_amounts() == [100, 200]
 
 
-@pytest.mark.parametrize("order", list(itertools.permutations(range(3), 2)))
+@pytest.mark.parametrize(
+    "order",
+    [
+        (0, 1),
+        (1, 0),
+        pytest.param((0, 2), marks=pytest.mark.xfail(strict=True, reason="KB508: an EndToEndId names no payment")),
+    ],
+)
 def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, order: tuple[int, int]) -> None:
     names = [generate_uetr(), f"TX{order}", f"E2E{order}"]
     forms = [
@@ -88,10 +95,10 @@ def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, order: tuple[int, 
 
 
 def test_distinct_payments_may_share_their_weaker_identifiers(bank: Bank) -> None:
-    equal = [write_transfer(generate_uetr(), None, "RENT") for _ in range(500)]
+    equal = [write_transfer(generate_uetr(), "RENT", "RENT") for _ in range(500)]
     numbered = [write_transfer(generate_uetr(), f"RENT-{number}", "RENT") for number in range(500)]
     assert post_message(bank.urls[0], write_message(*equal, *numbered)) == [PAID] * 1000
-    assert bank.send_each(write_transfer(None, None, "RENT", name="Other")) == [PAID]
+    assert bank.send_each(write_transfer(None, "RENT", "RENT", name="Other")) == [PAID]
     assert len(bank.list_new_amounts()) == 1001
 
 
@@ -114,6 +121,51 @@ def test_returns_never_exceed_their_payment(bank: Bank) -> None:
     assert sorted(post_message(bank.urls[0], write_message(*parts))) == [PAID] * 3 + ["RJCT AM05"]
     assert bank.send_each(write_return(uetr, "R5", "1.00", "10.00")) == [PAID]
     assert bank.list_new_amounts() == [100, 300, 300, 300, 100]
+
+
+def test_a_payment_has_one_resend_for_each_identifier_that_it_lacks(bank: Bank) -> None:
+    later = [write_transfer(generate_uetr(), "ABSORB") for _ in range(3)]
+    assert bank.send_each(write_transfer(None, "ABSORB"), *later, *later) == [PAID] * 7
+    assert bank.list_new_amounts() == [100] * 3
+    forms = [write_transfer(*ids, "SHARED") for ids in [(None, None), (None, "T3"), (generate_uetr(), None)]]
+    assert bank.send_each(*forms) == [PAID] * 3
+    assert bank.list_new_amounts() == [100] * 3
+
+
+def test_no_transaction_is_a_resend_of_another_in_its_message(bank: Bank) -> None:
+    transfers = [write_transfer(uetr, "SIBLING") for uetr in (None, generate_uetr(), generate_uetr())]
+    assert post_message(bank.urls[0], write_message(*transfers)) == [PAID] * 3
+    assert bank.list_new_amounts() == [100] * 3
+    statuses = post_message(bank.urls[0], write_message(write_transfer(None, "77"), write_transfer(None, "077")))
+    assert statuses.count(PAID) == len(bank.list_new_amounts()) < 2
+
+
+@pytest.mark.parametrize("original_ids", ["", wrap_text("OrgnlTxId", "ORIGINAL")], ids=["uetr", "both"])
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_return_may_gain_or_lose_its_uetr(bank: Bank, original_ids: str, step: int) -> None:
+    name = generate_uetr()[:8]
+    ids = original_ids.replace("ORIGINAL", name)
+    forms = [write_return(uetr, f"R{name}", "1.00", "1.00", ids) for uetr in (generate_uetr(), None)]
+    assert bank.send_each(*forms[::step] * 2) == [PAID] * 4
+    if ids:
+        assert bank.send_each(write_return(None, f"S{name}", "1.00", "1.00", ids)) == ["RJCT AM05"]
+    assert bank.list_new_amounts() == [100]
+
+
+def test_the_returns_of_payments_that_share_a_transaction_id_are_all_paid(bank: Bank) -> None:
+    counter = wrap_text("OrgnlTxId", "1")
+    returns = [write_return(None, f"C{amount}", amount, amount, counter) for amount in ("7", "9")]
+    returns += [write_return(None, f"C{name}", "7", "7", wrap_text("OrgnlEndToEndId", name) + counter) for name in "AB"]
+    returns += [write_return(generate_uetr(), f"D{index}", "8", "8", counter) for index in range(20)]
+    assert post_message(bank.urls[0], write_message(*returns)) == [PAID] * 24
+    assert len(bank.list_new_amounts()) == 24
+
+
+def test_a_rejected_return_is_paid_under_another_date(network: Network) -> None:
+    bank = Bank(network, [network.add_gateway(0, dated_ids_from=get_date(-1)).url])
+    returned = write_return(generate_uetr(), "R1", "1.00")
+    assert bank.send_each(returned.replace(get_date(), get_date(-1)), path="/cancellations") == ["RJCT DS02"]
+    assert bank.send_each(returned) == [PAID]
 
 
 def test_forms_that_meet_in_a_halt_are_paid_once(bank: Bank) -> None:
@@ -191,3 +243,33 @@ def test_a_uetr_that_is_redated_without_a_valid_claim_is_paid_once(network: Netw
     uetr = generate_uetr()
     bank.send_each(write_transfer(uetr, date=get_date(-1)), write_transfer(uetr))
     assert bank.list_new_amounts() == [100]
+
+
+def test_the_fourth_of_similar_payments_may_lose_its_uetr(bank: Bank) -> None:
+    transfers = [write_transfer(generate_uetr(), "FOURTH", name=name) for name in "ABCDE"]
+    assert bank.send_each(*transfers, write_transfer(None, "FOURTH", name="E")) == [PAID] * 6
+    assert len(bank.list_new_amounts()) == 5
+
+
+def test_partial_returns_that_meet_at_two_gateways_are_both_paid(bank: Bank) -> None:
+    ids = [wrap_text("OrgnlTxId", f"MEET{number}") for number in range(1000)]
+    messages = [
+        write_message(*(write_return(None, f"M{step}-{text[15:-12]}", "1", "2", text) for text in ids[::step]))
+        for step in (1, -1)
+    ]
+    with ThreadPoolExecutor() as executor:
+        assert list(executor.map(post_message, bank.urls, messages)) == [[PAID] * 1000] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="KB836: a permanent id cannot hold an alias")
+def test_the_uetr_of_a_recognized_resend_pays_no_other_content(shared_network: Network) -> None:
+    bank, uetr = Bank(shared_network, [shared_network.gateways[0].url]), generate_uetr()
+    forms = [write_transfer(None, "TX-1"), write_transfer(uetr, "TX-1"), write_transfer(uetr, "TX-1", amount="2.00")]
+    assert bank.send_each(*forms) == [PAID, PAID, "RJCT AM05"]
+
+
+@pytest.mark.xfail(strict=True, reason="KB835: the returns of one payment are paid one after another")
+def test_many_partial_returns_of_one_payment_are_paid_within_the_timeout(network: Network) -> None:
+    url, uetr = network.add_gateway(0, payment_timeout_ms="2000").url, generate_uetr()
+    returns = [write_return(uetr, f"R{number}", "1.00", "20.00") for number in range(20)]
+    assert post_message(url, write_message(*returns)) == [PAID] * 20

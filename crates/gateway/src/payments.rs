@@ -3,6 +3,7 @@
 //! A status is final only with a proof of what used the transaction's id. So an invalid or late transaction is
 //! first cancelled: another gateway may have signed its id.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,6 +95,8 @@ struct OpenMessage {
     gateway: Arc<Gateway>,
     source: MessageSource,
     statuses: Mutex<Vec<Option<Status>>>,
+    /// The ids of its transactions that have claims.
+    claiming_ids: HashSet<[u8; 16]>,
 }
 
 /// A future that continues as a task if its caller is dropped or stops waiting.
@@ -491,6 +494,11 @@ impl Gateway {
             gateway: self,
             source,
             statuses: Mutex::new(vec![None; count]),
+            claiming_ids: plan
+                .candidates
+                .iter()
+                .map(|candidate| candidate.id)
+                .collect(),
         });
         let mut work = DetachOnDrop(None);
         let future = work.0.insert(Box::pin(open.clone().execute_plan(plan)));

@@ -1,4 +1,4 @@
-//! The one form of an element that all its spellings share. It serves comparisons, and is never written.
+//! The one form of an element that all its spellings share. Claims hash it, so it is a stored format.
 
 use delmora_types::directory::normalize_agent_id;
 use jiff::SignedDuration;

@@ -1,5 +1,6 @@
 //! Decides which payment a transaction is about.
 
+use delmora_types::Hash;
 use jiff::civil::Date;
 
 use crate::amount::Amount;
@@ -8,6 +9,7 @@ use crate::element::Element;
 use crate::grammar::ElementType;
 use crate::plain::format_uetr;
 use crate::transaction::{find_identifier, list_agent_ids};
+use crate::validation::parse_date;
 use crate::{Message, MessageKind};
 
 /// The elements that name a payment, its date and its two members. The gateway compares what they mean.
@@ -47,6 +49,20 @@ fn has_known_children(element: &Element, element_type: Option<&ElementType>) -> 
     element_type.is_some_and(|parent| {
         (element.children.iter()).all(|child| parent.find_child(&child.name).is_some())
     })
+}
+
+/// Removes the [`NAMING_ELEMENTS`] and the `inherited` ones from a canonical transaction.
+fn remove_uncompared(transaction: &mut Element, inherited: [Option<&str>; 3]) {
+    let is_compared = |child: &Element| {
+        !NAMING_ELEMENTS.contains(&&*child.name) && !inherited.contains(&Some(&child.name))
+    };
+    transaction.children.retain_mut(|child| {
+        if child.name != "PmtId" {
+            return is_compared(child);
+        }
+        child.children.retain(is_compared);
+        !child.children.is_empty()
+    });
 }
 
 /// Returns whether the canonical `element` has each value of the canonical `stated`, in its order.
@@ -103,14 +119,25 @@ impl Message {
         }
     }
 
+    /// Returns the settlement date and the amount of the original payment, as far as return `index` states them.
+    pub fn find_original_terms(&self, index: usize) -> (Option<Date>, Option<Amount>) {
+        let find_element = |name: &str| {
+            let element = self.get_element(index);
+            (element.find_element(&format!("Orgnl{name}")))
+                .or_else(|| element.find_element("OrgnlTxRef")?.find_element(name))
+        };
+        (
+            find_element("IntrBkSttlmDt").and_then(|date| parse_date(&date.text)),
+            find_element("IntrBkSttlmAmt").and_then(|amount| Amount::from_element(amount).ok()),
+        )
+    }
+
     /// Returns what the returns of one payment may add up to, as return `index` states it: the original
     /// amount, and its own `CompstnAmt` in that currency.
     pub fn find_return_limit(&self, index: usize) -> Option<Amount> {
-        let find_amount =
-            |path| Amount::from_element(self.get_element(index).find_element(path)?).ok();
-        let mut limit = find_amount("OrgnlIntrBkSttlmAmt")
-            .or_else(|| find_amount("OrgnlTxRef/IntrBkSttlmAmt"))?;
-        if let Some(added) = find_amount("CompstnAmt")
+        let mut limit = self.find_original_terms(index).1?;
+        let compensation = self.get_element(index).find_element("CompstnAmt");
+        if let Some(Ok(added)) = compensation.map(Amount::from_element)
             && added.currency == limit.currency
         {
             limit.amount_minor = limit.amount_minor.saturating_add(added.amount_minor);
@@ -162,18 +189,17 @@ impl Message {
             (pair.iter().any(|side| side.find_element(name).is_none())).then_some(name)
         });
         for side in &mut pair {
-            let is_compared = |child: &Element| {
-                !NAMING_ELEMENTS.contains(&&*child.name) && !inherited.contains(&Some(&child.name))
-            };
-            side.children.retain_mut(|child| {
-                if child.name != "PmtId" {
-                    return is_compared(child);
-                }
-                child.children.retain(is_compared);
-                !child.children.is_empty()
-            });
+            remove_uncompared(side, inherited);
         }
         pair[0] == pair[1]
+    }
+
+    /// Returns a hash that all transactions share for which [`Self::has_same_values`] holds.
+    pub fn hash_values(&self, index: usize) -> Hash {
+        let (mut element, mut xml) = (self.build_canonical_transaction(index), String::new());
+        remove_uncompared(&mut element, GROUP_ELEMENTS.map(Some));
+        element.write_xml(&mut xml);
+        Hash::compute_in_domain("delmora/v4/values", &[xml.as_bytes()])
     }
 
     /// Returns whether transaction `index` of this pacs.028 names only other messages than `paid`.

@@ -27,7 +27,7 @@ const MAX_DISTINCT_COUNT: u64 = 3;
 pub(super) enum Subject {
     /// The UETR, which has a dated id for each settlement date.
     Uetr,
-    /// The date, amount, accounts and weakest identifier. Distinct payments can share those too.
+    /// The date, amount, accounts, `EndToEndId`, and `TxId` or `RtrId`. Distinct payments can share those too.
     Reference,
     /// The original payment of a return.
     Return,
@@ -65,10 +65,10 @@ impl Claimant {
         Marker::Import(vec![import]).to_body(key, 0)
     }
 
-    /// Returns whether both state an identifier, and with different values.
-    pub fn is_distinct_from(&self, other: &Self) -> bool {
+    /// Returns whether `other` states each identifier of this form, with its value.
+    pub fn is_part_of(&self, other: &Self) -> bool {
         (self.form.chunks(8).zip(other.form.chunks(8)))
-            .any(|(left, right)| left != right && left != [0; 8] && right != [0; 8])
+            .all(|(own, others)| own == [0; 8] || own == others)
     }
 }
 
@@ -77,24 +77,62 @@ impl Claimant {
 pub(super) struct Claim {
     pub subject: Subject,
     name: Hash,
-    /// Replaces `name` after the claims of distinct payments.
-    narrower_name: Option<Hash>,
+    /// [`Message::hash_values`], which only a claim after the first of a reference needs.
+    pub values_hash: Option<Hash>,
     /// The time in the marker's dated id. Without one, the marker is permanent.
     time_ms: Option<u64>,
     number: u64,
     pub own: Claimant,
     /// The winner of this claim, once it is known to be another id.
     pub predecessor: Option<Claimant>,
+    /// The predecessor is paid and equal, but lacks an identifier of this form. A *binding* claims to supply it,
+    /// since of two forms with different identifiers at most one is a resend.
+    pub needs_binding: bool,
+    /// It waits for the first claim of its return. Two returns could otherwise each win one, and wait for each other.
+    pub is_deferred: bool,
 }
 
 impl Claim {
+    pub fn needs_submission(&self) -> bool {
+        !self.is_deferred && (self.predecessor.is_none() || self.needs_binding)
+    }
+
+    /// Returns whether the identifiers of `winner` show that it is another payment, or a return of another one.
+    pub fn is_distinct_from(&self, winner: &Claimant) -> bool {
+        match self.subject {
+            Subject::Uetr => false,
+            Subject::Reference => !self.own.is_part_of(winner) && !winner.is_part_of(&self.own),
+            Subject::Return => {
+                let uetrs = [&self.own.form[8..], &winner.form[8..]];
+                uetrs[0] != uetrs[1] && !uetrs.contains(&&[0; 8][..])
+            }
+        }
+    }
+
+    /// Returns whether `winner` has this transaction's id, apart from its spelling, its date or a return's UETR.
+    pub fn has_same_id(&self, winner: &Claimant) -> bool {
+        match self.subject {
+            Subject::Uetr => true,
+            Subject::Reference => self.own.form == winner.form,
+            Subject::Return => self.own.form[..8] == winner.form[..8],
+        }
+    }
+
+    /// Returns the marker of this claim, or of its binding.
     pub fn build_marker(
         &self,
         debtor_member: MemberId,
         parameters: &Parameters,
         now_ms: u64,
     ) -> TransferBody {
-        let (name, number) = (format!("{NAME_PREFIX}{}", self.name), self.number);
+        let (name, number) = match self.predecessor {
+            Some(Claimant { id, form }) => (
+                Hash::compute_in_domain("delmora/v4/binding", &[&id, &form]),
+                0,
+            ),
+            None => (self.compute_name(), self.number),
+        };
+        let name = format!("{NAME_PREFIX}{name}");
         let build_key = |id| TransferKey { debtor_member, id };
         if let Some(time_ms) = self.time_ms {
             let id = make_dated_id(time_ms, format!("{name}:{number}"));
@@ -112,18 +150,25 @@ impl Claim {
     }
 
     pub fn advance_number(&mut self) {
-        (self.number, self.predecessor) = (self.number + 1, None);
+        (self.number, self.predecessor, self.needs_binding) = (self.number + 1, None, false);
     }
 
-    /// Passes the claim of a distinct payment. After a few it continues among those that also share the `TxId`.
-    /// Returns `false` if no claim remains, which bounds the rounds of many payments that differ only in their ids.
+    pub fn needs_values_hash(&self) -> bool {
+        self.subject == Subject::Reference && self.number > 0 && self.values_hash.is_none()
+    }
+
+    /// After its first claim, a reference continues among the payments with equal values.
+    fn compute_name(&self) -> Hash {
+        self.values_hash.map_or(self.name, |values_hash| {
+            Hash::compute_in_domain("delmora/v4/narrow-claim", &[&self.name.0, &values_hash.0])
+        })
+    }
+
+    /// Passes the claim of a distinct payment. Returns `false` if no claim remains, which bounds the rounds of
+    /// many payments that differ only in their UETRs.
     pub fn pass_distinct(&mut self) -> bool {
         self.advance_number();
-        if self.number < MAX_DISTINCT_COUNT {
-            return true;
-        }
-        let name = self.narrower_name.take();
-        (name.map(|name| (self.name, self.number) = (name, 0))).is_some()
+        self.number <= MAX_DISTINCT_COUNT
     }
 }
 
@@ -210,79 +255,78 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
         return Vec::new();
     }
     let mut claims = Vec::new();
-    let mut add_claims = |subject, names: (Hash, Option<Hash>), form, times: Option<Vec<u64>>| {
+    let mut add_claims = |subject, name, form, times: Option<Vec<u64>>| {
         let times = times.map_or(vec![None], |times| times.into_iter().map(Some).collect());
         claims.extend(times.into_iter().map(|time_ms| Claim {
             subject,
-            name: names.0,
-            narrower_name: names.1,
+            name,
+            values_hash: None,
             time_ms,
             number: 0,
             own: Claimant { id, form },
             predecessor: None,
+            needs_binding: false,
+            is_deferred: false,
         }));
     };
     let list_date_times = || match context.is_dated {
         true => Some(vec![date_ms]),
         false => Some(clock.list_date_times(date_ms)),
     };
-    if message.get_kind() == MessageKind::Return {
+    let is_return = message.get_kind() == MessageKind::Return;
+    if is_return {
         let own_id = return_id.or(transaction_id);
-        let scope = (context.creditor_member).map_or_else(String::new, |member| member.to_string());
-        // Only a UETR names one payment for ever, and an `EndToEndId` names none.
-        let (name, times) = match (uetr, transaction_id) {
-            (Some(_), _) => (hash_parts(&[Some("return"), uetr]), None),
-            (None, Some(_)) => (
-                hash_parts(&[Some("return of"), Some(&scope), transaction_id]),
-                Some(clock.list_epoch_times()),
-            ),
-            (None, None) => (
-                hash_parts(&[
-                    Some("return on"),
-                    Some(&date_ms.to_string()),
-                    own_id.or(end_to_end_id),
-                ]),
-                list_date_times(),
-            ),
-        };
-        add_claims(
-            Subject::Return,
-            (name, None),
-            build_form([own_id, None]),
-            times,
-        );
-        return claims;
-    }
-    if uetr.is_some() && context.has_dated_ids {
-        let name = hash_parts(&[Some("uetr"), uetr]);
-        add_claims(
-            Subject::Uetr,
-            (name, None),
-            id,
-            Some(clock.list_epoch_times()),
-        );
-    }
-    if let (Some(weakest), Some(amount)) = (end_to_end_id.or(transaction_id), &transaction.amount) {
-        let terms = format!("{date_ms} {} {}", amount.amount_minor, amount.currency);
-        let hash_name = |transaction_id| {
-            hash_parts(&[
-                Some(&terms),
-                debtor_account,
-                creditor_account,
-                Some(weakest),
+        if uetr.is_some() {
+            let name = hash_parts(&[Some("return"), uetr]);
+            add_claims(Subject::Return, name, build_form([own_id, None]), None);
+        }
+        // Only a UETR names one payment for ever. A `TxId` recurs, and an `EndToEndId` names none.
+        if transaction_id.is_some() {
+            let (date, amount) = message.find_original_terms(index);
+            let terms = [
+                context.creditor_member.map(|member| member.to_string()),
+                date.map(|date| date.to_string()),
+                amount.map(|amount| format!("{} {}", amount.amount_minor, amount.currency)),
+            ];
+            let [member, date, amount] = terms.each_ref().map(Option::as_deref);
+            let name = hash_parts(&[
+                Some("return of"),
+                member,
                 transaction_id,
-            ])
-        };
-        let narrower_name = end_to_end_id
-            .and(transaction_id)
-            .map(|id| hash_name(Some(id)));
-        let form = build_form([transaction_id, uetr]);
-        add_claims(
-            Subject::Reference,
-            (hash_name(None), narrower_name),
-            form,
-            list_date_times(),
+                end_to_end_id,
+                date,
+                amount,
+            ]);
+            let times = Some(clock.list_epoch_times());
+            add_claims(Subject::Return, name, build_form([own_id, uetr]), times);
+        }
+    } else if uetr.is_some() && context.has_dated_ids {
+        let name = hash_parts(&[Some("uetr"), uetr]);
+        add_claims(Subject::Uetr, name, id, Some(clock.list_epoch_times()));
+    }
+    // Distinct payments share an `EndToEndId`. It counts only as an id that the derivation does not normalize.
+    let has_raw_id = uetr.is_none() && (context.is_dated || is_return);
+    let reference = return_id.or(transaction_id);
+    if let Some(amount) = &transaction.amount
+        && (reference.is_some() || has_raw_id)
+    {
+        let kind = if is_return { "return " } else { "" };
+        let terms = format!(
+            "{kind}{date_ms} {} {}",
+            amount.amount_minor, amount.currency
         );
+        let name = hash_parts(&[
+            Some(&terms),
+            debtor_account,
+            creditor_account,
+            reference,
+            end_to_end_id,
+        ]);
+        let form = build_form([transaction_id, uetr]);
+        add_claims(Subject::Reference, name, form, list_date_times());
+    }
+    for claim in claims.iter_mut().skip(1) {
+        claim.is_deferred = claim.subject == Subject::Return;
     }
     claims
 }
@@ -352,6 +396,7 @@ mod tests {
                 has_dated_ids: is_dated,
                 creditor_member: Some(MemberId(1)),
             };
+            bytes.extend(message.hash_values(0).0);
             for claim in list_claims(&message, 0, context) {
                 let marker = claim.build_marker(MemberId(0), &Parameters::new(0), now_ms);
                 bytes.extend([&marker.id, marker.remittance.as_bytes()].concat());
@@ -359,7 +404,7 @@ mod tests {
         }
         assert_eq!(
             Hash::compute(&[&bytes]).to_string(),
-            "be5e89a711f46ba8e259c1142dc898cb8734094b7fe0af6dd855c38ea50169f9"
+            "1b8bbdb4defef3f388b0b6e1c2c26fc9990f403c0fbeb970a39e46db12b85269"
         );
     }
 }

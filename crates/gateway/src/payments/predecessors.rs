@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use delmora_client::{Error, Lookup};
 use delmora_iso20022::{Amount, Reason, ReasonCode, Status};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{IdKind, TransferBody};
+use delmora_types::{IdKind, MemberId, TransferBody, TransferKey};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -18,6 +18,7 @@ use super::open_claims::ClaimOutcome;
 use super::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
 use crate::details::get_amount;
 use crate::statuses::{describe_other_use, report_pending, report_settled, report_uncompared};
+use crate::work::run_work;
 
 /// A transaction that has yet to win its claims.
 pub(super) struct Candidate {
@@ -77,7 +78,11 @@ impl Candidate {
     /// Passes claim `position`, whose predecessor is provably not paid.
     fn pass_rejected(&mut self, position: usize, predecessor: Claimant) {
         let claim = &mut self.claims[position];
-        if predecessor.form != claim.own.form {
+        let [own_ms, other_ms] = [self.id, predecessor.id].map(|id| {
+            let debtor_member = MemberId(0);
+            TransferKey { debtor_member, id }.get_time_ms()
+        });
+        if predecessor.form != claim.own.form || own_ms != other_ms {
             return claim.advance_number();
         }
         let text = format!(
@@ -100,13 +105,39 @@ fn is_refusal(error: &Error) -> bool {
 }
 
 impl OpenMessage {
+    /// Returns whether `winner` is another payment than that of `claim`. No message resends its own transaction.
+    fn is_distinct(&self, claim: &Claim, winner: &Claimant) -> bool {
+        let is_sibling = claim.subject == Subject::Reference
+            && !claim.has_same_id(winner)
+            && self.claiming_ids.contains(&winner.id);
+        winner.id != claim.own.id && (is_sibling || claim.is_distinct_from(winner))
+    }
+
+    /// Supplies the hashes that claims need. Most messages need none, and are not parsed again.
+    async fn hash_values(&self, candidates: &mut [Candidate]) {
+        let needs_hash =
+            |candidate: &Candidate| candidate.claims.iter().any(Claim::needs_values_hash);
+        if !candidates.iter().any(needs_hash) {
+            return;
+        }
+        let message = (self.source.parse_message().await).expect("it was parsed before");
+        run_work(self.source.is_large(), || {
+            for candidate in candidates {
+                for claim in (candidate.claims.iter_mut()).filter(|claim| claim.needs_values_hash())
+                {
+                    claim.values_hash = Some(message.hash_values(candidate.index));
+                }
+            }
+        })
+    }
+
     /// Submits each claim whose winner is unknown, and removes those that need nothing more. After `deadline`, it
     /// drops a candidate whose claim is refused. Returns whether any outcome was proved.
     async fn submit_claims(&self, candidates: &mut Vec<Candidate>, deadline: Instant) -> bool {
         let gateway = &*self.gateway;
         let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
         let claims = candidates.iter().flat_map(|candidate| &candidate.claims);
-        let futures = Vec::from_iter(claims.filter(|claim| claim.predecessor.is_none()).map(
+        let futures = Vec::from_iter(claims.filter(|claim| claim.needs_submission()).map(
             |claim| {
                 let parameters = directory.configuration.get_parameters();
                 let marker = claim.build_marker(gateway.member, parameters, now_ms);
@@ -117,23 +148,27 @@ impl OpenMessage {
         for mut candidate in std::mem::take(candidates) {
             let mut is_refused = false;
             for mut claim in std::mem::take(&mut candidate.claims) {
-                if claim.predecessor.is_some() {
+                if !claim.needs_submission() {
                     candidate.claims.push(claim);
                     continue;
                 }
                 let result = futures.next().expect("each claim is submitted").await;
                 has_progress |= result.is_ok();
                 match result {
-                    Ok(ClaimOutcome::Expired) => continue,
-                    Ok(ClaimOutcome::Won(winner)) if winner.id == candidate.id => continue,
-                    Ok(ClaimOutcome::Won(winner))
-                        if claim.subject == Subject::Reference
-                            && winner.is_distinct_from(&claim.own) =>
-                    {
+                    Ok(ClaimOutcome::Won(winner)) if self.is_distinct(&claim, &winner) => {
                         if !claim.pass_distinct() {
                             continue;
                         }
                     }
+                    Ok(outcome) if let Some(paid) = &mut claim.predecessor => {
+                        claim.needs_binding = false;
+                        paid.form = match outcome {
+                            ClaimOutcome::Won(winner) => winner.form,
+                            _ => claim.own.form,
+                        };
+                    }
+                    Ok(ClaimOutcome::Expired) => continue,
+                    Ok(ClaimOutcome::Won(winner)) if winner.id == candidate.id => continue,
                     Ok(ClaimOutcome::Won(winner)) => claim.predecessor = Some(winner),
                     Ok(ClaimOutcome::OtherUse) => claim.advance_number(),
                     Err(error) => {
@@ -143,6 +178,9 @@ impl OpenMessage {
                     }
                 }
                 candidate.claims.push(claim);
+            }
+            if (candidate.claims.first()).is_some_and(|claim| claim.is_deferred) {
+                (candidate.claims.iter_mut()).for_each(|claim| claim.is_deferred = false);
             }
             if !is_refused || Instant::now() < deadline {
                 candidates.push(candidate);
@@ -160,8 +198,13 @@ impl OpenMessage {
     ) -> bool {
         let gateway = &*self.gateway;
         let find_predecessor = |(number, candidate): (usize, &Candidate)| {
-            (candidate.claims.iter().enumerate())
-                .find_map(|(position, claim)| Some((number, position, claim.predecessor?)))
+            (candidate.claims.iter().enumerate()).find_map(|(position, claim)| {
+                Some((
+                    number,
+                    position,
+                    claim.predecessor.filter(|_| !claim.needs_binding)?,
+                ))
+            })
         };
         let waiting = Vec::from_iter(candidates.iter().enumerate().filter_map(find_predecessor));
         let keys = Vec::from_iter(waiting.iter().flat_map(|(number, _, predecessor)| {
@@ -245,18 +288,42 @@ impl OpenMessage {
         comparison: Comparison,
     ) -> Option<Status> {
         let (claim, body) = (&mut candidate.claims[position], transfer.as_ref().to_body());
-        let has_same_id = claim.subject == Subject::Uetr || predecessor.form == claim.own.form;
+        let has_same_id = claim.has_same_id(&predecessor);
         match comparison {
             _ if claim.subject == Subject::Return && !has_same_id => {
-                claim.advance_number();
+                let is_passed = |claim: &&mut Claim| {
+                    claim.subject == Subject::Return
+                        && claim
+                            .predecessor
+                            .is_some_and(|other| other.id == predecessor.id)
+                };
+                (candidate.claims.iter_mut().filter(is_passed)).for_each(Claim::advance_number);
                 (candidate.paid_returns).insert(predecessor.id, get_amount(&body));
                 candidate.check_return_limit();
+            }
+            Comparison::Equal if self.claiming_ids.contains(&predecessor.id) => {
+                let text = "another transaction of this message has the same id, and is paid";
+                candidate.reject_transaction(Reason::new(ReasonCode::Duplication, text))
+            }
+            Comparison::Equal
+                if claim.subject == Subject::Reference && !claim.own.is_part_of(&predecessor) =>
+            {
+                claim.needs_binding = true
             }
             Comparison::Equal => {
                 self.submit_alias(candidate.id, predecessor);
                 return Some(report_settled(&body, finality));
             }
-            Comparison::Unknown(cause) => return Some(report_uncompared(finality, &cause)),
+            Comparison::Unknown(cause) if has_same_id => {
+                return Some(report_uncompared(finality, &cause));
+            }
+            Comparison::Unknown(cause) => {
+                return Some(report_pending(format!(
+                    "the id {} was paid in slot {} with this TxId or RtrId, date and amount. If this is a distinct payment, change that identifier. As a resend it cannot be compared: {cause}",
+                    Uuid::from_bytes(predecessor.id).simple(),
+                    finality.slot
+                )));
+            }
             Comparison::Different if has_same_id => {
                 candidate.reject_transaction(describe_other_use(&body, finality))
             }
@@ -312,6 +379,7 @@ impl OpenMessage {
     ) -> Option<Plan> {
         while !candidates.is_empty() && Instant::now() < deadline + CANCELLATION_TIMEOUT {
             let is_ready = |candidate: &Candidate| candidate.claims.is_empty();
+            Box::pin(self.hash_values(candidates)).await;
             let mut has_progress = self.submit_claims(candidates, deadline).await;
             // A winner does not wait for the lookups of others, whose predecessor it can be.
             if !candidates.iter().any(is_ready) {
