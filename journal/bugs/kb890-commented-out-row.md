@@ -4,6 +4,7 @@
 
 **Fix** (`input/comments.rs`). A CSV row is refused if it starts with more of the markers `#` and `//` than another row does. `#1001` is a usual order number, so a file in which every row has one is paid.
 If all rows of a paid file are commented out, the lookup of [KB44](kb44-rewritten-references.md) refuses it. Lookups accept such rows.
+A model tester found that `#"#1001"` among rows such as `"#1002"` passed, because the count stopped at the quotation mark. A marker before one is now always refused.
 
 **Rejected.** Skipping such rows, which would silently leave order numbers unpaid.
 

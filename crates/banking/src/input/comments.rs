@@ -9,11 +9,16 @@ pub(crate) fn strip_comment_marker(text: &str) -> Option<&str> {
     (COMMENT_MARKERS.iter()).find_map(|marker| text.trim_start().strip_prefix(marker))
 }
 
+/// Markers before a quotation mark are never part of a value, so they exceed the count of any other row.
 fn count_markers(text: &str) -> usize {
-    successors(strip_comment_marker(text), |rest| {
+    let rests = successors(strip_comment_marker(text), |rest| {
         strip_comment_marker(rest)
-    })
-    .count()
+    });
+    match rests.enumerate().last() {
+        Some((_, rest)) if rest.trim_start().starts_with('"') => usize::MAX,
+        Some((index, _)) => index + 1,
+        None => 0,
+    }
 }
 
 /// Finds the rows that start with more comment markers than another row of their file.
@@ -38,7 +43,7 @@ impl CommentCheck {
     pub fn iter_errors(&self) -> impl Iterator<Item = (u64, String)> {
         let message = "the row may be commented out, but CSV has no comments. To skip it, delete it. If the marker is part of its first value, quote that value";
         (self.marked_rows.iter())
-            .filter(|(_, count)| Some(*count) > self.min_marker_count)
+            .filter(|(_, count)| *count == usize::MAX || Some(*count) > self.min_marker_count)
             .map(|(line, _)| (*line, message.into()))
     }
 }

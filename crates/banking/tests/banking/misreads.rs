@@ -417,6 +417,8 @@ fn a_row_that_may_be_commented_out_is_refused() {
         ("//INV-1", "INV-2"),
         ("#\"INV-1\"", "\"INV-2\""),
         ("##1001", "#1002"),
+        ("#\"#1001\"", "\"#1002\""),
+        ("# \"INV-1\"", "# \"INV-2\""),
     ] {
         let text = format_file(first, second);
         assert_refused(&text, "line 2: the row may be commented out");
