@@ -13,3 +13,5 @@
 **Tests.** `delayed_reviews_do_not_schedule_a_set_that_has_stopped`, for the partition and the halt, and `a_proposer_skips_only_reviews_and_reveals_while_the_next_quorum_is_inactive`.
 
 **Cost.** A key generation also needs one origin and one proposer that hear the new set.
+
+The remainder is the expected failure `proposed_reviews_do_not_schedule_a_set_that_has_stopped`.
