@@ -314,7 +314,13 @@ SLEEPING_CALLS = {
         call_module = lambda: network.sign_transfers([transfer])
     """,
 }
-ABORTS = pytest.mark.xfail(sys.version_info < (3, 14), reason="KB523: a subclass's bytecode", strict=True)
+
+
+class AbortError(Exception):
+    """The exit of the interpreter unwound a thread through Rust."""
+
+
+ABORTS = pytest.mark.xfail(sys.version_info < (3, 14), reason="KB523", raises=AbortError, strict=True)
 
 
 @pytest.mark.parametrize("name", ["mapping", "collection", pytest.param("attribute", marks=ABORTS)])
@@ -335,7 +341,11 @@ def test_exit_is_clean_while_a_daemon_thread_runs_user_code_for_a_call(start_scr
         time.sleep(0.1)
     """
     source = textwrap.dedent(SLEEPING_CALLS[name]) + textwrap.dedent(source)
-    assert [read_output(process) for process in [start_script(source) for _ in range(4)]] == [""] * 4
+    processes = [start_script(source) for _ in range(4)]
+    results = [(*process.communicate(timeout=120), process.returncode) for process in processes]
+    if any(status == -signal.SIGABRT and "exception not rethrown" in errors for _, errors, status in results):
+        raise AbortError(results)
+    assert results == [("", "", 0)] * 4
 
 
 def test_no_bytecode_runs_below_a_native_frame(devnet):

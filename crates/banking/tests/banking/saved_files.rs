@@ -509,9 +509,15 @@ async fn a_receipt_is_reported_as_provisional_until_its_file_has_an_anchor() {
 #[tokio::test]
 #[should_panic = "a change of the set voids the receipt"]
 async fn the_first_receipt_of_a_payment_outlasts_its_validator_set() {
-    let (mock, network) = start_network().await;
-    let file = write_provisional_receipt(&mock).await;
-    let report = verify_receipts(&network.verifier, file.path(), None).unwrap();
+    let mut fixture = super::fixture::Fixture::connect_mock(MockNetwork::start(4).await);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("receipts.jsonl");
+    fixture.paths.receipts = Some(path.clone());
+    // The command reports the row as paid here, and is killed before it appends the anchors.
+    let text = format!("{}A,1,5,EUR\n", super::fixture::HEADER);
+    fixture.submit_text(&text, 0).await.unwrap();
+    let report = verify_receipts(&fixture.network.verifier, &path, None).unwrap();
+    assert_eq!(report.transfer_count, 1);
     assert!(
         report.provisional_count == 0,
         "a change of the set voids the receipt"
