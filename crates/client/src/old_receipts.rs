@@ -103,7 +103,7 @@ pub(crate) async fn remove_unconfirmed_receipts(
             (result.transfer, result.slot, result.is_whole_id) = (None, None, false);
             result.status = status;
             result.reason = Some(format!(
-                "its receipt of slot {slot} is over a minute old, and no quorum has signed those outcomes; repeat this once the chain runs"
+                "its receipt of slot {slot} is over a minute old, and it has no quorum's proof of those outcomes; repeat this once the chain runs"
             ));
         }
     }

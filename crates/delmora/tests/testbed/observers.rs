@@ -206,6 +206,24 @@ fn an_auditor_reads_a_devnet_from_its_observer_alone() {
     assert_prints(path, "reconcile", "1,EUR,0,0,1,700,700,7.00");
 }
 
+/// KB891.
+#[test]
+fn an_observer_that_starts_in_a_halt_has_the_votes_of_the_whole_window() {
+    let (network, validators, directory) = start_network_with(100, 64);
+    network.hosts[0].wait_for_slot(24);
+    (validators[2..].iter()).for_each(|validator| validator.send_signal(Signal::SIGKILL));
+    let source = &network.hosts[0];
+    let observer = create_observer(directory.path(), "late", &[&source.api_address], "");
+    let _process = spawn_observer(&observer);
+    let slot = source.fetch_metric("delmora_finalized_slot") - 16;
+    wait_until("the slot has the execution votes of a quorum", || {
+        let proof = fetch_json(&observer.api_address, &format!("/v1/slots/{slot}/proof"))?;
+        let execution = &proof["execution"];
+        (execution["type"] == "votes" && execution["signatures"].as_array()?.len() >= 3)
+            .then_some(())
+    });
+}
+
 #[test]
 fn an_observer_serves_permanent_proofs_and_refuses_submissions() {
     let (network, _validators, directory) = start_network_with(100, 64);
