@@ -20,3 +20,5 @@ It also makes seed 2 of KB450's halt a known miss. The changes to the relay queu
 | The same, but expired entries stay queued | 19.9, 14.6, and infinite in the other six |
 
 In seed 2, 24 of 138,216 transfers are unfinished at the end. The first two rows each have one seed that escapes KB450's window of coin views (2 and 3), so eight seeds do not tell this loss from chance.
+
+The simulator's `repeated_offers_do_not_fill_the_queues_of_a_relay` also passes without the fix, so only the core's tests show it.

@@ -12,3 +12,4 @@ The limit on amendments alone was not enough: 64 copies of a list of 140,000 mem
 **Tests.** `a_false_snapshot_is_refused_before_its_configurations_are_built` counts allocations. Also `a_snapshot_with_more_amendments_than_window_slots_is_refused`, and `the_sender_of_an_inflated_state_is_banned` with the simulator's `StateInflater`.
 
 **Cost.** The schedule of a received state is hashed twice.
+That simulator test also passes without the fix, so only the first two show it.
