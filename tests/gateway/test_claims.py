@@ -75,22 +75,16 @@ def test_a_uetr_is_one_payment_under_any_date(bank: Bank) -> None:
     assert bank.list_new_amounts() == [100, 200]
 
 
-@pytest.mark.parametrize(
-    "order",
-    [
-        (0, 1),
-        (1, 0),
-        pytest.param((0, 2), marks=pytest.mark.xfail(strict=True, reason="KB508: an EndToEndId names no payment")),
-    ],
-)
-def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, order: tuple[int, int]) -> None:
-    names = [generate_uetr(), f"TX{order}", f"E2E{order}"]
-    forms = [
-        write_transfer(names[0], names[1], names[2]),
-        write_transfer(None, names[1], names[2]),
-        write_transfer(None, None, names[2]),
-    ]
-    assert bank.send_each(*(forms[index] for index in order)) == [PAID] * 2
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, step: int) -> None:
+    forms = [write_transfer(uetr, f"TX{step}", "E2E") for uetr in (generate_uetr(), None)]
+    assert bank.send_each(*forms[::step]) == [PAID] * 2
+    assert bank.list_new_amounts() == [100]
+
+
+@pytest.mark.xfail(strict=True, reason="KB508: distinct payments share an EndToEndId")
+def test_forms_that_share_only_their_end_to_end_id_are_paid_once(bank: Bank) -> None:
+    bank.send_each(*(write_transfer(uetr, None, "ONLY") for uetr in (generate_uetr(), None)))
     assert bank.list_new_amounts() == [100]
 
 
