@@ -61,6 +61,15 @@ fn check_details(bytes: &[u8], known_values: &[&str]) {
         return;
     }
     let document = message.get_document();
+    if let Ok(reparsed) = Message::parse_bytes(document.write_xml().as_bytes())
+        && reparsed.rejection.is_none()
+        && let Some(bytes) = encode_document(reparsed.get_document(), known_values, 4_096)
+    {
+        assert_eq!(
+            decode_document(&bytes, known_values).as_ref(),
+            Some(reparsed.get_document())
+        );
+    }
     for (name, xml) in [
         (document.get_definition(), document.write_portable_xml()),
         ("camt.054.001.08", write_notification(&message)),

@@ -22,6 +22,16 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let delivered = Message::parse_bytes(xml.as_bytes()).unwrap();
     assert_eq!(delivered.rejection, None, "{xml}");
     assert!(message.has_same_values(0, &delivered), "{xml}");
+    assert_eq!(message.get_identifiers(0), delivered.get_identifiers(0));
+    let [own, others] = [&message, &delivered].map(|message| {
+        let first = &message.transactions[0];
+        (
+            first.settlement_date,
+            &first.debtor_agent.ids,
+            &first.creditor_agent.ids,
+        )
+    });
+    assert_eq!(own, others);
     assert_eq!(delivered.transactions[0].reference, transaction.reference);
     assert_eq!(delivered.transactions[0].amount, transaction.amount);
 

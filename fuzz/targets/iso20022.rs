@@ -48,6 +48,16 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if message.get_kind().is_payment() && message.rejection.is_none() {
             let paid = parse_valid(&message.extract_document(0).write_xml());
             assert!(message.has_same_values(0, &paid));
+            assert_eq!(message.get_identifiers(0), paid.get_identifiers(0));
+            let [own, others] = [&message, &paid].map(|message| {
+                let first = &message.transactions[0];
+                (
+                    first.settlement_date,
+                    &first.debtor_agent.ids,
+                    &first.creditor_agent.ids,
+                )
+            });
+            assert_eq!(own, others);
         }
         check_message(message);
     }

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from iso_messages import Payment, build_pacs008
+from known_bugs import KnownBugError, assert_result
 from network import BINARY, WAIT_TIMEOUT_S, Network, send_request, wait_until
 
 
@@ -127,6 +128,7 @@ def test_a_large_body_is_refused_before_it_is_read(shared_network: Network) -> N
     assert connection.getresponse().status == 413
 
 
-@pytest.mark.xfail(strict=True, reason="KB529: without tls, every local program can pay")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB529: without tls, every local program can pay")
 def test_a_local_program_without_credentials_is_refused(shared_network: Network) -> None:
-    assert send_request(f"{shared_network.gateways[0].url}/incoming?after=0&timeout_ms=0")[0] in (401, 403)
+    status = send_request(f"{shared_network.gateways[0].url}/incoming?after=0&timeout_ms=0")[0]
+    assert_result(401 if status == 403 else status, 401, 200)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import pytest
 
 from iso_messages import generate_uetr, post_message
+from known_bugs import KnownBugError, assert_result
 from network import Network, send_request, start_network, wait_until
 from plain_messages import get_date, wrap_text, write_message, write_return, write_transfer
 
@@ -82,10 +83,10 @@ def test_a_payment_may_gain_or_lose_an_identifier(bank: Bank, step: int) -> None
     assert bank.list_new_amounts() == [100]
 
 
-@pytest.mark.xfail(strict=True, reason="KB508: distinct payments share an EndToEndId")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB508: distinct payments share an EndToEndId")
 def test_forms_that_share_only_their_end_to_end_id_are_paid_once(bank: Bank) -> None:
     bank.send_each(*(write_transfer(uetr, None, "ONLY") for uetr in (generate_uetr(), None)))
-    assert bank.list_new_amounts() == [100]
+    assert_result(bank.list_new_amounts(), [100], [100, 100])
 
 
 def test_distinct_payments_may_share_their_weaker_identifiers(bank: Bank) -> None:
@@ -203,40 +204,40 @@ def test_a_form_whose_predecessor_was_never_submitted_is_rejected_with_it(
         assert network.read_statement(0) == []
 
 
-@pytest.mark.xfail(strict=True, reason="KB507: a gateway cannot look up another member's payment")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB507: a gateway cannot look up another member's payment")
 def test_a_first_return_that_states_no_original_amount_does_not_exceed_it(bank: Bank) -> None:
-    assert bank.send_each(write_return(generate_uetr(), "R1", "500.00")) != [PAID]
+    assert_result(bank.send_each(write_return(generate_uetr(), "R1", "500.00"))[0][:4], "RJCT", PAID)
 
 
-@pytest.mark.xfail(strict=True, reason="KB507: it equals a second partial return of that amount")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB507: it equals a second partial return of that amount")
 def test_a_partial_return_with_a_regenerated_id_is_paid_once(bank: Bank) -> None:
     uetr = generate_uetr()
     bank.send_each(*(write_return(uetr, return_id, "1.00", "2.00") for return_id in ("R1", "R2")))
-    assert bank.list_new_amounts() == [100]
+    assert_result(bank.list_new_amounts(), [100], [100, 100])
 
 
-@pytest.mark.xfail(strict=True, reason="KB506, KB508: a claim expires with its dated id")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB506, KB508: a claim expires with its dated id")
 def test_a_form_that_follows_days_later_is_paid_once(tmp_path_factory: pytest.TempPathFactory) -> None:
     with start_network(tmp_path_factory.mktemp("devnet"), "--deduplication-window-ms", str(WINDOW_S * 1000)) as network:
         bank = Bank(network, [network.gateways[0].url])
         bank.send_each(write_transfer(generate_uetr(), "TX-1"))
         time.sleep(WINDOW_S)
         bank.send_each(write_transfer(None, "TX-1"))
-        assert bank.list_new_amounts() == [100]
+        assert_result(bank.list_new_amounts(), [100], [100, 100])
 
 
-@pytest.mark.xfail(strict=True, reason="KB506, KB508: the two forms share no claim")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB506, KB508: the two forms share no claim")
 def test_a_form_with_another_date_and_other_identifiers_is_paid_once(bank: Bank) -> None:
     bank.send_each(write_transfer(generate_uetr(), "BOTH", date=get_date(-1)), write_transfer(None, "BOTH"))
-    assert bank.list_new_amounts() == [100]
+    assert_result(bank.list_new_amounts(), [100], [100, 100])
 
 
-@pytest.mark.xfail(strict=True, reason="KB506: a gateway without dated_ids_from claims no UETR")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB506: a gateway without dated_ids_from claims no UETR")
 def test_a_uetr_that_is_redated_without_a_valid_claim_is_paid_once(network: Network) -> None:
     bank = Bank(network, [network.gateways[0].url, network.add_gateway(0, dated_ids_from=get_date()).url])
     uetr = generate_uetr()
     bank.send_each(write_transfer(uetr, date=get_date(-1)), write_transfer(uetr))
-    assert bank.list_new_amounts() == [100]
+    assert_result(bank.list_new_amounts(), [100], [100, 100])
 
 
 def test_the_fourth_of_similar_payments_may_lose_its_uetr(bank: Bank) -> None:
@@ -255,15 +256,18 @@ def test_partial_returns_that_meet_at_two_gateways_are_both_paid(bank: Bank) -> 
         assert list(executor.map(post_message, bank.urls, messages)) == [[PAID] * 1000] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="KB836: a permanent id cannot hold an alias")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB836: a permanent id cannot hold an alias")
 def test_the_uetr_of_a_recognized_resend_pays_no_other_content(shared_network: Network) -> None:
     bank, uetr = Bank(shared_network, [shared_network.gateways[0].url]), generate_uetr()
     forms = [write_transfer(None, "TX-1"), write_transfer(uetr, "TX-1"), write_transfer(uetr, "TX-1", amount="2.00")]
-    assert bank.send_each(*forms) == [PAID, PAID, "RJCT AM05"]
+    assert_result(bank.send_each(*forms), [PAID, PAID, "RJCT AM05"], [PAID] * 3)
 
 
-@pytest.mark.xfail(strict=True, reason="KB835: the returns of one payment are paid one after another")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="KB835: the returns of one payment are paid one after another"
+)
 def test_many_partial_returns_of_one_payment_are_paid_within_the_timeout(network: Network) -> None:
     url, uetr = network.add_gateway(0, payment_timeout_ms="2000").url, generate_uetr()
     returns = [write_return(uetr, f"R{number}", "1.00", "20.00") for number in range(20)]
-    assert post_message(url, write_message(*returns)) == [PAID] * 20
+    statuses = post_message(url, write_message(*returns), "/payments?timeout_ms=60000")
+    assert_result(set(statuses), {PAID}, {PAID, "RJCT AB03"})

@@ -110,10 +110,10 @@ def test_resends_survive_new_keys_and_a_moved_bic(network: Network) -> None:
     keys = [generate_key(network, member) for member in range(3)]
     entries = [f"0,{keys[0]},USABA:0,BANKZZ00", f"1,{keys[1]},BANKZZ01,BANKZZ02,USABA:123456789", f"2,{keys[2]}"]
     network.apply_change("--directory-entry", *entries)
+    wait_until(lambda: keys[0].encode() in send_request(f"{old_debtor.url}/readyz")[1], "the missing key is named")
     assert post_message(old_debtor.url, messages[0]) == ["ACSC"]
     both_keys = '["decryption-key.json", "new-key.json"]'
     debtor, creditor = (network.add_gateway(member, decryption_key_files=both_keys) for member in (0, 1))
-    wait_until(lambda: keys[0].encode() in send_request(f"{old_debtor.url}/readyz")[1], "the missing key is named")
     assert [post_message(debtor.url, message) for message in messages] == [["ACSC"]] * 3
     assert fetch_body(f"{debtor.url}/payments", *json_request) == json_status
     assert len(network.read_statement(0)) == 4

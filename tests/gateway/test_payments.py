@@ -213,8 +213,9 @@ def test_a_gateway_that_disagrees_gives_no_status_and_is_not_ready(network: Netw
     dated, paid = network.add_gateway(0, dated_ids_from="2020-01-01"), Payment(date="2020-01-02")
     reference = f"<OrgnlTxRef><IntrBkSttlmDt>{paid.date}</IntrBkSttlmDt></OrgnlTxRef>"
     request = build_pacs028(f"<OrgnlUETR>{paid.uetr}</OrgnlUETR>{reference}")
-    assert post_message(dated.url, request) == ["PDNG NARR"]
     wait_until(dated.is_ready, "the gateway is ready")
+    assert post_message(dated.url, request) == ["PDNG NARR"]
+    assert dated.is_ready()
     assert post_message(network.gateways[0].url, build_pacs008(paid, Payment(date=today))) == ["ACSC"] * 2
     assert post_message(dated.url, request) == ["PDNG NARR"]
     assert not dated.is_ready()

@@ -12,6 +12,7 @@ import pytest
 
 from generated_messages import DEFINITIONS, Transaction, write_batch
 from iso_messages import generate_uetr, post_message
+from known_bugs import KnownBugError, assert_result
 from network import Network, Server, wait_until
 from plain_messages import get_date, write_message, write_return, write_transfer
 
@@ -85,10 +86,14 @@ def test_the_previous_release_does_not_pay_a_dated_form_that_was_recognized(netw
     assert len(network.read_statement(0)) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="KB506, KB507, KB508, KB639: release 0.5.0 neither writes nor reads claims")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="KB506, KB507, KB508, KB639: release 0.5.0 neither writes nor reads claims",
+)
 @pytest.mark.parametrize("old_index", [0, 1])
 def test_two_forms_are_paid_once_if_the_previous_release_gets_one(network: Network, old_index: int) -> None:
     old, new = start_gateways(network, is_dated=False)
     for index, uetr in enumerate([generate_uetr(), None]):
         post_message((old if index == old_index else new).url, write_message(write_transfer(uetr, "TX-1")))
-    assert len(network.read_statement(0)) == 1
+    assert_result(len(network.read_statement(0)), 1, 2)

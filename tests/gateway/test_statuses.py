@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from iso_messages import build_pacs028, generate_uetr, post_message
+from known_bugs import KnownBugError, assert_result
 from network import Network, run_delmora, send_request
 from plain_messages import get_date, wrap_text, write_agent, write_amount, write_message, write_return, write_transfer
 
@@ -112,7 +113,9 @@ def test_a_digest_that_reads_as_a_uuid_v7_is_paid(shared_network: Network, tmp_p
     assert json.loads(run_delmora("gateway", "check", tmp_path / "message.xml"))["id"] == str(uuid.UUID(present))
 
 
-@pytest.mark.xfail(strict=True, reason="KB637: release 0.5.0 rejects it for good, so it keeps its expired id")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="KB637: release 0.5.0 rejects it for good, so it keeps its expired id"
+)
 def test_a_reference_that_reads_as_an_old_uuid_v7_is_paid(shared_network: Network) -> None:
     message = write_message(write_transfer(transaction_id="00000000123470008000000000000042"))
-    assert post_message(shared_network.gateways[0].url, message) == ["ACSC"]
+    assert_result(post_message(shared_network.gateways[0].url, message), ["ACSC"], ["RJCT DT01"])

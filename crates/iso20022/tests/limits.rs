@@ -36,7 +36,7 @@ fn a_header_is_searched_once() {
         started_at.elapsed()
     };
     let nested = measure_duration(&format!("<MsgId>{children}</MsgId>"));
-    assert!(measure_duration(&children) < 10 * nested + Duration::from_secs(3));
+    assert!(measure_duration(&children) < 10 * nested + Duration::from_secs(1));
 }
 
 #[test]
