@@ -95,6 +95,8 @@ def test_signing_continues_after_lost_sessions_a_corrected_pin_and_a_fork(direct
 @pytest.fixture
 def run_program(directory: Path, tmp_path: Path) -> Callable[[str], None]:
     """It runs a program in `tmp_path`, in which `sign()` uses a new key object and the module faulty_token.c."""
+    # This stores the proof that adds the member, which `Transfer.sign` does not fetch.
+    Network.load_config_file(directory / "bank.toml").sign_transfers(build_transfers(1))
     source = Path(__file__).parents[3] / "tests/gateway/faulty_token.c"
     subprocess.check_call(["cc", "-shared", "-fPIC", "-o", tmp_path / "module.so", source])
     (tmp_path / "pin").touch(mode=0o600)

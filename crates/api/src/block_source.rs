@@ -1,13 +1,12 @@
 //! What a response reads one block from, chunk by chunk. No response holds a block's whole JSON.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use delmora_types::api::BlockStreamItem;
 use delmora_types::{BlockJsonCursor, FinalizedBlock, Hash, Slot};
 
-use crate::chain::{RecentBlock, count_block_bytes};
+use crate::chain::{RecentBlock, SharedJson, count_block_bytes};
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::charged::Charged;
@@ -19,9 +18,6 @@ use crate::state::State;
 pub(crate) const BLOCK_CHUNK_BYTES: usize = 32 << 10;
 /// A part of the JSON ends with the transfer that reaches this size, so most parts fit in a chunk.
 const MIN_JSON_PART_BYTES: usize = BLOCK_CHUNK_BYTES - (2 << 10);
-
-/// The parts of a block's JSON by their starts, each with its end. It can lack the last ones.
-pub(crate) type SharedJson = BTreeMap<BlockJsonCursor, (Bytes, BlockJsonCursor)>;
 
 /// How much of a block's JSON line or binary frame was read.
 pub(crate) enum BlockPosition {

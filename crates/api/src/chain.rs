@@ -1,16 +1,16 @@
 //! Read access to the published chain: its tip, cached blocks and recent summaries.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use delmora_types::api::BlockSummary;
-use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
+use delmora_types::{BlockJsonCursor, BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::backend::{BackendError, ChainReader, ReceiptSource};
-use crate::block_source::SharedJson;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
@@ -33,6 +33,9 @@ pub(crate) fn count_block_bytes(block: &FinalizedBlock) -> usize {
         + size_of_val(extensions)
         + BLOCK_OVERHEAD_BYTES
 }
+
+/// The parts of a block's JSON by their starts, each with its end. It can lack the last ones.
+pub(crate) type SharedJson = BTreeMap<BlockJsonCursor, (Bytes, BlockJsonCursor)>;
 
 /// A block with its encodings, which are built on first use and shared by all readers.
 pub(crate) struct RecentBlock {

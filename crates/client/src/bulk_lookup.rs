@@ -10,8 +10,9 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::id_state::IdState;
+use crate::lookup::look_up_keys;
 use crate::lookup::parts::Parts;
-use crate::lookup::{look_up_keys, request_results};
+use crate::lookup::request::request_results;
 use crate::pool::Pool;
 use crate::{Error, LookupKey};
 

@@ -2,24 +2,22 @@
 
 use std::time::Duration;
 
+use delmora_types::Configuration;
 use delmora_types::api::{ConfigurationProofPage, TransferResult};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, Slot};
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
+use crate::Error;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::pool::Pool;
-use crate::{Client, Error};
 
 /// Nothing is signed for a network of a lower version.
 pub(crate) const MIN_PROTOCOL_VERSION: u32 = 3;
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
-/// The slots between the tip and the latest slot whose proof validators serve without waiting.
-const PROOF_DELAY_SLOT_COUNT: u64 = 2;
 
 /// Returns whether one of `results` has a proof whose signers may have retired over [`SYNCHRONIZATION_INTERVAL`]
 /// ago. A quorum certifies a receipt's timestamp, whereas an absence has none.
@@ -189,7 +187,7 @@ impl Pool {
     }
 
     /// Fetches a configuration after `known_number`, which provably exists. An endpoint without it has failed.
-    async fn fetch_later_configuration(&self, known_number: u64) -> Result<(), Error> {
+    pub async fn fetch_later_configuration(&self, known_number: u64) -> Result<(), Error> {
         let request_proofs = async |endpoint| {
             self.update_configuration(endpoint).await?;
             match self.verifier.get_configuration().get_number() > known_number {
@@ -202,48 +200,5 @@ impl Pool {
         (self.read_with_failover(REQUEST_TIMEOUT, request_proofs))
             .await
             .map(drop)
-    }
-}
-
-impl Client {
-    /// Proves that no configuration after [`Self::get_configuration`] was in force at this call, which
-    /// [`Self::fetch_configuration`] cannot do. Returns the Unix time in milliseconds before which none is.
-    ///
-    /// # Errors
-    /// [`Error::Unavailable`] if no listed validator proves a current slot, or the configuration of that slot.
-    pub async fn prove_current_configuration(&self) -> Result<u64, Error> {
-        let (start_ms, tip) = (get_unix_time_ms(), self.wait_for_current_slot().await?);
-        loop {
-            let configuration = self.get_configuration();
-            let parameters = configuration.get_parameters();
-            // A change of slot `e` is in force from slot `e + window + 1`, and has no proof before that (G3).
-            for delay_count in [PROOF_DELAY_SLOT_COUNT, parameters.window] {
-                let slot = tip.saturating_sub(delay_count.min(parameters.window));
-                if self.is_latest_in_slot(&configuration, slot).await? {
-                    let slot_count = parameters.window.saturating_sub(delay_count);
-                    return Ok(start_ms + slot_count * parameters.slot_interval_ms);
-                }
-            }
-            (self
-                .pool
-                .fetch_later_configuration(configuration.get_number()))
-            .await?;
-        }
-    }
-
-    /// Returns whether no configuration after `configuration` was decided through the finalized `slot`.
-    async fn is_latest_in_slot(
-        &self,
-        configuration: &Configuration,
-        slot: Slot,
-    ) -> Result<bool, Error> {
-        let window = configuration.get_parameters().window;
-        if slot == Slot(0) || slot + window < configuration.get_first_slot() {
-            return Ok(true);
-        }
-        let proof = self.fetch_slot_proof(slot).await?;
-        Ok((proof.get_commitment()).is_some_and(|commitment| {
-            commitment.summary.configuration_hash == configuration.get_hash()
-        }))
     }
 }

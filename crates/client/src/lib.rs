@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod agreed_proof;
 mod attempts;
 mod bulk_lookup;
 mod chain;
@@ -36,6 +37,7 @@ mod client;
 mod config;
 mod configuration;
 mod connection;
+mod current_configuration;
 mod devnet;
 mod error;
 mod expiry_prover;

@@ -1,22 +1,22 @@
 //! Ed25519 keys in a hardware security module, through PKCS#11.
 
+mod config;
 mod login;
 mod process_local;
 mod sessions;
 mod threads;
 
 use std::fmt;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use cryptoki::error::Error as TokenError;
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::Session;
 use delmora_types::{Error, ExternalSigner, Hash, PublicKey, Result, Signature};
-use serde::{Deserialize, Serialize};
 
+pub use self::config::Pkcs11Config;
+use self::config::{Failure, describe_failure};
 pub use self::login::has_refused_pin;
 use self::sessions::{Module, TokenSession};
 use self::threads::run_call;
@@ -28,32 +28,6 @@ const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(120);
 const CURVE_IDENTIFIER: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 /// The DER header of an octet string of 32 bytes, which some modules put before a public key.
 const POINT_PREFIX: [u8; 2] = [0x04, 0x20];
-
-/// Where a key is. It holds no secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Pkcs11Config {
-    /// The vendor's shared library.
-    pub module: PathBuf,
-    /// The label of the token.
-    pub token_label: String,
-    /// The label of the key pair.
-    pub key_label: String,
-    /// A file with the user's PIN, which not every user may read. A byte order mark and a final line
-    /// ending are ignored.
-    pub pin_file: PathBuf,
-}
-
-/// The cause of a failure. No variant of it holds the PIN.
-type Failure = Box<dyn std::error::Error + Send + Sync>;
-
-fn describe_failure(cause: &(dyn std::error::Error + 'static)) -> String {
-    match cause.downcast_ref() {
-        // The crate's own text for a return value is a paragraph of the standard.
-        Some(TokenError::Pkcs11(value, function)) => format!("C_{function:?} returned {value:?}"),
-        _ => cause.to_string(),
-    }
-}
 
 impl Pkcs11Config {
     /// Runs `call` on a thread that may enter the module.

@@ -15,9 +15,9 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use crate::config::GatewayConfig;
+use crate::date_markers::IdKinds;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
-use crate::id_kinds::IdKinds;
 use crate::open_bytes::MAX_OPEN_BYTES;
 use crate::payments::open_claims::OpenClaims;
 use crate::statement_reader::StatementReader;

@@ -3,54 +3,20 @@
 //!
 //! Before its first status of a date, a gateway submits a marker that states the kind. The first marker wins.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use delmora_client::{Error, Finality};
 use delmora_iso20022::Message;
 use delmora_types::{Hash, Marker, Transfer, TransferKey, derive_date_marker_id};
 use futures_util::future::try_join_all;
-use jiff::Timestamp;
 use jiff::civil::Date;
-use jiff::tz::Offset;
-use parking_lot::RwLock;
 use tokio::sync::OnceCell;
 
+use crate::date_markers::Agreement;
 use crate::gateway::Gateway;
 use crate::http_error::HttpError;
-use crate::instruction::{convert_time, get_last_date, has_dated_ids};
-
-pub(crate) fn get_today() -> Date {
-    Offset::UTC.to_datetime(Timestamp::now()).date()
-}
-
-/// How the marker of a date compares with this gateway's `dated_ids_from`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Agreement {
-    Equal,
-    /// A future-dated transaction was cancelled under a permanent id before the date began. The date keeps
-    /// permanent ids, so that a mistyped date neither blocks it nor is paid on it.
-    KeptPermanent,
-    Different,
-}
-
-/// What a gateway knows about the markers of settlement dates.
-#[derive(Default)]
-pub(crate) struct IdKinds {
-    agreements: RwLock<HashMap<Date, Arc<OnceCell<Agreement>>>>,
-    /// The last day whose own marker was over the quota.
-    refused_date: RwLock<Option<Date>>,
-}
-
-impl IdKinds {
-    fn get_agreement(&self, date: Date) -> Option<Agreement> {
-        self.agreements.read().get(&date)?.get().copied()
-    }
-
-    fn get_cell(&self, date: Date) -> Arc<OnceCell<Agreement>> {
-        self.agreements.write().entry(date).or_default().clone()
-    }
-}
+use crate::instruction::{convert_time, get_last_date, get_today, has_dated_ids};
 
 fn build_kind_marker(is_dated: bool) -> Marker {
     Marker::Batch {

@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 
 use delmora_client::make_dated_id;
-use delmora_client::reference::derive_reference_id;
+use delmora_client::reference::{derive_reference_id, is_integer, normalize_text};
 use delmora_iso20022::{Message, Reason, ReasonCode, Transaction};
 use delmora_types::{MemberId, TransferKey};
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::Offset;
+use uuid::Uuid;
 
 use crate::directory::Directory;
 
@@ -148,4 +149,16 @@ pub(crate) fn resolve_creditor(
         &transaction.creditor_agent,
         ReasonCode::InvalidCreditorAgent,
     )
+}
+
+pub(crate) fn get_today() -> Date {
+    Offset::UTC.to_datetime(Timestamp::now()).date()
+}
+
+/// Returns the one spelling of a `UETR` or another identifier.
+pub(crate) fn normalize_identifier(text: &str) -> String {
+    match Uuid::try_parse(text) {
+        Ok(uuid) if !is_integer(text) => uuid.into(),
+        _ => normalize_text(text),
+    }
 }

@@ -5,6 +5,7 @@
 
 mod check;
 mod config;
+mod date_markers;
 mod details;
 mod directory;
 mod feed;

@@ -3,7 +3,6 @@
 //! A status is final only with a proof of what used the transaction's id. So an invalid or late transaction is
 //! first cancelled: another gateway may have signed its id.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +21,8 @@ use uuid::Uuid;
 
 use self::claims::{ClaimClock, ClaimContext, list_claims};
 use self::comparison::{Comparison, IdUse};
-use self::predecessors::Candidate;
+pub(crate) use self::plan::Plan;
+use self::plan::{CANCELLATION_TIMEOUT, Cancellation, Candidate, OpenMessage, RETRY_DELAY};
 use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::Gateway;
@@ -38,65 +38,17 @@ use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 mod claims;
 pub(crate) mod comparison;
 pub(crate) mod open_claims;
+mod plan;
 mod predecessors;
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A payment waits at least this long for its date's marker and for a current directory, whatever its `timeout_ms`.
 const MIN_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a cancellation is repeated while no validator answers.
-const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// What a request asks for the transactions of a pacs.008 or pacs.004.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Operation {
     Pay,
     Cancel,
-}
-
-/// The transaction with this index, and why it is cancelled.
-type Cancellation = (usize, TransferKey, Reason);
-
-/// What remains to be done for a message.
-#[derive(Default)]
-pub(crate) struct Plan {
-    /// The id of the first transaction.
-    pub first_id: Option<[u8; 16]>,
-    submissions: Vec<(usize, TransferBody)>,
-    cancellations: Vec<Cancellation>,
-    /// The transactions without an id, which no gateway signs.
-    rejections: Vec<(usize, Reason)>,
-    /// The transactions that are paid or cancelled after their claims.
-    candidates: Vec<Candidate>,
-}
-
-impl Plan {
-    fn add_action(&mut self, index: usize, key: TransferKey, action: Result<TransferBody, Reason>) {
-        match action {
-            Ok(body) => self.submissions.push((index, body)),
-            Err(reason) => self.cancellations.push((index, key, reason)),
-        }
-    }
-
-    fn has_unknown_agent(&self) -> bool {
-        let claiming =
-            (self.candidates.iter()).filter_map(|candidate| candidate.action.as_ref().err());
-        let mut reasons = (self.cancellations.iter().map(|(_, _, reason)| reason)).chain(claiming);
-        reasons.any(|reason| {
-            matches!(
-                reason.code,
-                ReasonCode::InvalidDebtorAgent | ReasonCode::InvalidCreditorAgent
-            )
-        })
-    }
-}
-
-/// A message whose transactions are being decided.
-struct OpenMessage {
-    gateway: Arc<Gateway>,
-    source: MessageSource,
-    statuses: Mutex<Vec<Option<Status>>>,
-    /// The ids of its transactions that have claims.
-    claiming_ids: HashSet<[u8; 16]>,
 }
 
 /// A future that continues as a task if its caller is dropped or stops waiting.

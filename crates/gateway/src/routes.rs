@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::gateway::{Gateway, MAX_READER_COUNT};
 use crate::http_error::HttpError;
-use crate::id_kinds::get_today;
+use crate::instruction::get_today;
 use crate::json::StatusJson;
 use crate::open_bytes::{OpenBytes, build_reserved_body};
 use crate::payments::Operation;

@@ -124,7 +124,9 @@ impl Run {
     /// Records the keys of the transfers in `valid`, which are valid under `configuration`, unless an
     /// earlier call has.
     pub(crate) fn record_signers(&self, valid: Selection, configuration: &Configuration) {
-        (self.0.signers).get_or_init(|| Signers::new(self, valid, configuration));
+        let get_transfer = |index| self.get_transfer(index);
+        (self.0.signers)
+            .get_or_init(|| Signers::new(self.get_member(), get_transfer, valid, configuration));
     }
 
     /// Returns the key that has signed the transfer at `index`, if that is recorded.

@@ -1,9 +1,9 @@
 //! Which of its member's keys has signed each transfer of a run. A retirement then drops exactly the
 //! transfers of the retired key, without another verification.
 
-use delmora_types::{Configuration, PublicKey};
+use delmora_types::{Configuration, MemberId, PublicKey, TransferRef};
 
-use crate::{Run, Selection};
+use crate::Selection;
 
 /// A member has at most two keys. A transfer in neither selection is not verified yet.
 #[derive(Clone)]
@@ -13,14 +13,19 @@ pub(crate) struct Signers {
 }
 
 impl Signers {
-    /// The transfers of `run` in `valid` are valid under `configuration`. It verifies signatures only
+    /// The transfers of `member` in `valid` are valid under `configuration`. It verifies signatures only
     /// while their member has two keys.
-    pub fn new(run: &Run, valid: Selection, configuration: &Configuration) -> Option<Self> {
-        let member = configuration.find_member(run.get_member())?;
+    pub fn new<'a>(
+        member: MemberId,
+        get_transfer: impl Fn(usize) -> TransferRef<'a>,
+        valid: Selection,
+        configuration: &Configuration,
+    ) -> Option<Self> {
+        let member = configuration.find_member(member)?;
         let (mut current, mut previous) = (valid, None);
         if let Some(previous_key) = member.previous_key {
             let indexes = Vec::from_iter(valid.iter());
-            let transfers = Vec::from_iter(indexes.iter().map(|index| run.get_transfer(*index)));
+            let transfers = Vec::from_iter(indexes.iter().map(|index| get_transfer(*index)));
             for position in configuration.list_previous_key_transfers(&transfers) {
                 current.remove(indexes[position]);
             }

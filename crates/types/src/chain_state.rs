@@ -2,6 +2,7 @@
 
 mod parts;
 mod schedule;
+mod schedule_encoding;
 
 use std::borrow::Cow;
 use std::convert::Infallible;
@@ -284,7 +285,7 @@ impl ChainState {
             (self.get_settlement()).map(|settlement| settlement.compute_hash(salt_seed)),
         ];
         let governance = self.governance.to_snapshot();
-        schedule::encode_parts(slot, &self.links, &self.leaders, &governance, hashes)
+        schedule_encoding::encode_parts(slot, &self.links, &self.leaders, &governance, hashes)
     }
 
     /// Returns the governance state in a result of [`Self::encode_schedule`].

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::request_lookups;
+use super::request::request_lookups;
 use crate::LookupKey;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;

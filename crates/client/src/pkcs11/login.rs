@@ -11,7 +11,7 @@ use cryptoki::types::AuthPin;
 use delmora_types::Hash;
 use delmora_types::file::check_secret_mode;
 
-use super::{Failure, Pkcs11Config, describe_failure};
+use super::config::{Failure, Pkcs11Config, describe_failure};
 
 /// The hash of each token label and PIN that was refused. A forked child inherits them.
 static REFUSED_PINS: ArcSwapOption<Vec<Hash>> = ArcSwapOption::const_empty();

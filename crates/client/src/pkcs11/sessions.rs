@@ -10,10 +10,10 @@ use cryptoki::error::{Error as TokenError, RvError};
 use cryptoki::object::ObjectHandle;
 use cryptoki::session::Session;
 
+use super::config::{Failure, Pkcs11Config};
 use super::login::PinError;
 use super::process_local::ProcessLocal;
 use super::threads::register_exit_handler;
-use super::{Failure, Pkcs11Config};
 
 /// After `CKR_SESSION_COUNT`, how long a call waits for a session of this process before it asks the token again.
 const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);

@@ -7,7 +7,7 @@
 use std::sync::{Condvar, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use super::Failure;
+use super::config::Failure;
 use super::process_local::ProcessLocal;
 
 /// It includes the abandoned threads.

@@ -82,7 +82,7 @@ fn neither_approvers_nor_validators_accept_a_change_that_keeps_a_revoked_key() {
     validators.extend(network.hosts.iter().map(|host| host.spawn_validator()));
     network.hosts[0].wait_until_ready();
     let arguments = propose(format!("--set-member-key {third} --timeout 2"));
-    assert_fails_with(path, &arguments, "lacks the proof of configuration 1");
+    assert_inconclusive(path, &arguments, "lacks the proof of configuration 1");
 }
 
 #[test]

@@ -12,9 +12,7 @@ use delmora_types::{
     derive_batch_marker_id,
 };
 
-use super::comparison::normalize_identifier;
-use crate::id_kinds::get_today;
-use crate::instruction::convert_date;
+use crate::instruction::{convert_date, get_today, normalize_identifier};
 
 /// No reference and no file's name has this character.
 const NAME_PREFIX: &str = "\0claim:";

@@ -1,18 +1,16 @@
 //! Decides whether a paid body is the payment of a transaction.
 
 use delmora_client::Finality;
-use delmora_client::reference::{is_integer, normalize_text};
 use delmora_iso20022::{Message, ReasonCode};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Transfer, TransferBody};
 use jiff::civil::Date;
 use jiff::tz::Offset;
-use uuid::Uuid;
 
 use crate::details::{DetailsError, get_amount};
 use crate::directory::Directory;
 use crate::gateway::Gateway;
-use crate::instruction::{convert_time, get_last_date};
+use crate::instruction::{convert_time, get_last_date, normalize_identifier};
 
 /// The details that are decoded at once. Each can take 300 kB.
 const CHUNK_BODY_COUNT: usize = 64;
@@ -27,14 +25,6 @@ pub(crate) enum Comparison {
     Different,
     /// With the cause.
     Unknown(String),
-}
-
-/// Returns the one spelling of a `UETR` or another identifier.
-pub(crate) fn normalize_identifier(text: &str) -> String {
-    match Uuid::try_parse(text) {
-        Ok(uuid) if !is_integer(text) => uuid.into(),
-        _ => normalize_text(text),
-    }
 }
 
 pub(crate) fn is_same_identifier(left: &str, right: &str) -> bool {

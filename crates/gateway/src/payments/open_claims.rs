@@ -5,15 +5,14 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use delmora_client::{Error, Resolution};
-use delmora_types::TransferBody;
+use delmora_client::{Client, Error, Resolution};
+use delmora_types::{SigningKey, TransferBody};
 use futures_util::FutureExt;
 use futures_util::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::claims::Claimant;
-use crate::gateway::Gateway;
 
 /// What provably became of the id of a claim.
 #[derive(Clone, Copy)]
@@ -50,14 +49,16 @@ fn convert_resolution(resolution: Resolution, own: Claimant) -> ClaimResult {
     }
 }
 
-impl Gateway {
+impl OpenClaims {
     /// Queues `marker`, the claim of `own`, unless another with its id is open. Returns the outcome of that id.
     pub(super) fn submit_claim(
         &self,
+        client: &Client,
+        secret_key: &SigningKey,
         marker: &TransferBody,
         own: Claimant,
     ) -> impl Future<Output = ClaimResult> + use<> {
-        let (receiver, sender) = match self.open_claims.0.lock().entry(marker.id) {
+        let (receiver, sender) = match self.0.lock().entry(marker.id) {
             Entry::Occupied(entry) => (entry.get().clone(), None),
             Entry::Vacant(entry) => {
                 let (sender, receiver) = oneshot::channel();
@@ -65,8 +66,8 @@ impl Gateway {
             }
         };
         if let Some(sender) = sender {
-            let (claims, id) = (self.open_claims.0.clone(), marker.id);
-            (self.client).submit_body_with_callback(marker, &self.secret_key, move |result| {
+            let (claims, id) = (self.0.clone(), marker.id);
+            client.submit_body_with_callback(marker, secret_key, move |result| {
                 claims.lock().remove(&id);
                 _ = sender.send(result.and_then(|resolution| convert_resolution(resolution, own)));
             });

@@ -3,35 +3,20 @@
 //! A transaction is paid only under its own id, and only after each predecessor is provably rejected or provably
 //! another payment. So two forms can at worst wait for each other until both are cancelled.
 
-use std::collections::BTreeMap;
-
 use delmora_client::{Error, Lookup};
-use delmora_iso20022::{Amount, Reason, ReasonCode, Status};
+use delmora_iso20022::{Reason, ReasonCode, Status};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{IdKind, MemberId, TransferBody, TransferKey};
+use delmora_types::{IdKind, MemberId, TransferKey};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::claims::{Claim, Claimant, Subject};
 use super::comparison::{Comparison, IdUse};
 use super::open_claims::ClaimOutcome;
-use super::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
+use super::plan::{CANCELLATION_TIMEOUT, Candidate, OpenMessage, Plan, RETRY_DELAY};
 use crate::details::get_amount;
 use crate::statuses::{describe_other_use, report_pending, report_settled, report_uncompared};
 use crate::work::run_work;
-
-/// A transaction that has yet to win its claims.
-pub(super) struct Candidate {
-    pub index: usize,
-    pub id: [u8; 16],
-    /// Its body, or why it is cancelled.
-    pub action: Result<TransferBody, Reason>,
-    pub claims: Vec<Claim>,
-    /// For a return, what all returns of its payment may add up to.
-    pub return_limit: Option<Amount>,
-    /// The earlier returns of that payment that are paid, by id.
-    pub paid_returns: BTreeMap<[u8; 16], Amount>,
-}
 
 impl Candidate {
     /// Rejects a return unless the stated original amount covers it and the earlier ones.
@@ -141,7 +126,12 @@ impl OpenMessage {
             |claim| {
                 let parameters = directory.configuration.get_parameters();
                 let marker = claim.build_marker(gateway.member, parameters, now_ms);
-                gateway.submit_claim(&marker, claim.own)
+                (gateway.open_claims).submit_claim(
+                    &gateway.client,
+                    &gateway.secret_key,
+                    &marker,
+                    claim.own,
+                )
             },
         ));
         let (mut futures, mut has_progress) = (futures.into_iter(), false);

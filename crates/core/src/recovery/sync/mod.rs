@@ -10,6 +10,7 @@ mod range_sync;
 mod reply;
 mod sources;
 mod state_confirmation;
+mod state_refusal;
 mod state_sync;
 mod totals_download;
 
@@ -25,10 +26,10 @@ use self::range_sync::RangeSync;
 pub(super) use self::range_sync::get_last_distant_slot;
 pub use self::range_sync::get_max_range_sync_bytes;
 pub use self::reply::{History, build_sync_reply, get_default_serving_rate};
+pub use self::state_refusal::StateRefusal;
 use self::state_sync::StateSync;
 pub use self::state_sync::{
-    StateRefusal, get_anchored_state_slot, get_max_replayed_lag, restore_state,
-    start_partial_snapshot,
+    get_anchored_state_slot, get_max_replayed_lag, restore_state, start_partial_snapshot,
 };
 use crate::context::Context;
 use crate::data::BlockStore;

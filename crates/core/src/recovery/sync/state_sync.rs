@@ -10,6 +10,7 @@ use delmora_types::{
 use super::download::{Download, WindowLimits};
 use super::reply::MAX_SAVED_STATE_INTERVAL;
 use super::state_confirmation::StateConfirmation;
+use super::state_refusal::StateRefusal;
 use super::totals_download::TotalsDownload;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload};
@@ -31,18 +32,6 @@ pub fn get_anchored_state_slot(parameters: &Parameters, finalized: Slot) -> Slot
 fn is_far_behind(context: &Context) -> bool {
     get_max_replayed_lag(context.get_parameters(), context.config.max_replayed_slots)
         .is_some_and(|lag| context.peers.get_honest_finalized() > context.chain.delivered + lag)
-}
-
-/// Why [`restore_state`] refused a reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StateRefusal {
-    #[error("the state is not the one that its block commits to")]
-    FalseState,
-    #[error("the certificate of the state's block is not from a quorum of its slot")]
-    FalseCertificate,
-    /// An honest peer can cause it.
-    #[error("the state's slot has no commitment, or its validators or totals are not known yet")]
-    Unverifiable,
 }
 
 /// Returns the state if `tip` commits to it. The caller has confirmed the chain hash of `tip`, and has

@@ -3,7 +3,7 @@
 
 use delmora_types::{PartialSnapshot, Slot, ValidatorIndex};
 
-use super::state_sync::StateRefusal;
+use super::state_refusal::StateRefusal;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload, SyncReply, SyncRequest};
 use crate::outbox::Outbox;

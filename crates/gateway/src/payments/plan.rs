@@ -1,0 +1,82 @@
+//! The state of a message whose transactions are being decided.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use delmora_iso20022::{Amount, Reason, ReasonCode, Status};
+use delmora_types::{TransferBody, TransferKey};
+use parking_lot::Mutex;
+
+use super::claims::Claim;
+use crate::gateway::Gateway;
+use crate::source::MessageSource;
+
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// How long a cancellation is repeated while no validator answers.
+pub(super) const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The transaction with this index, and why it is cancelled.
+pub(super) type Cancellation = (usize, TransferKey, Reason);
+
+/// A transaction that has yet to win its claims.
+pub(super) struct Candidate {
+    pub index: usize,
+    pub id: [u8; 16],
+    /// Its body, or why it is cancelled.
+    pub action: Result<TransferBody, Reason>,
+    pub claims: Vec<Claim>,
+    /// For a return, what all returns of its payment may add up to.
+    pub return_limit: Option<Amount>,
+    /// The earlier returns of that payment that are paid, by id.
+    pub paid_returns: BTreeMap<[u8; 16], Amount>,
+}
+
+/// What remains to be done for a message.
+#[derive(Default)]
+pub(crate) struct Plan {
+    /// The id of the first transaction.
+    pub first_id: Option<[u8; 16]>,
+    pub(super) submissions: Vec<(usize, TransferBody)>,
+    pub(super) cancellations: Vec<Cancellation>,
+    /// The transactions without an id, which no gateway signs.
+    pub(super) rejections: Vec<(usize, Reason)>,
+    /// The transactions that are paid or cancelled after their claims.
+    pub(super) candidates: Vec<Candidate>,
+}
+
+impl Plan {
+    pub(super) fn add_action(
+        &mut self,
+        index: usize,
+        key: TransferKey,
+        action: Result<TransferBody, Reason>,
+    ) {
+        match action {
+            Ok(body) => self.submissions.push((index, body)),
+            Err(reason) => self.cancellations.push((index, key, reason)),
+        }
+    }
+
+    pub(super) fn has_unknown_agent(&self) -> bool {
+        let claiming =
+            (self.candidates.iter()).filter_map(|candidate| candidate.action.as_ref().err());
+        let mut reasons = (self.cancellations.iter().map(|(_, _, reason)| reason)).chain(claiming);
+        reasons.any(|reason| {
+            matches!(
+                reason.code,
+                ReasonCode::InvalidDebtorAgent | ReasonCode::InvalidCreditorAgent
+            )
+        })
+    }
+}
+
+/// A message whose transactions are being decided.
+pub(super) struct OpenMessage {
+    pub(super) gateway: Arc<Gateway>,
+    pub(super) source: MessageSource,
+    pub(super) statuses: Mutex<Vec<Option<Status>>>,
+    /// The ids of its transactions that have claims.
+    pub(super) claiming_ids: HashSet<[u8; 16]>,
+}
