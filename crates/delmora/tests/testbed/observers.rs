@@ -212,6 +212,8 @@ fn an_observer_that_starts_in_a_halt_has_the_votes_of_the_whole_window() {
     let (network, validators, directory) = start_network_with(100, 64);
     network.hosts[0].wait_for_slot(24);
     (validators[2..].iter()).for_each(|validator| validator.send_signal(Signal::SIGKILL));
+    // The last block is then older than the lag that an observer tolerates.
+    std::thread::sleep(std::time::Duration::from_secs(5));
     let source = &network.hosts[0];
     let observer = create_observer(directory.path(), "late", &[&source.api_address], "");
     let _process = spawn_observer(&observer);

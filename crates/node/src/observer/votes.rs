@@ -27,7 +27,9 @@ pub(super) async fn fetch_execution_votes(state: Arc<ObserverState>, api: Api) {
             None => {
                 state
                     .wait_for_progress(|progress| {
-                        progress.delivered_slot > last_slot && progress.get_lag() <= MAX_LAG
+                        let is_at_tip = progress.get_lag() <= MAX_LAG
+                            || progress.delivered_slot >= progress.network_slot;
+                        progress.delivered_slot > last_slot && is_at_tip
                     })
                     .await;
                 let delivered_slot = state.get_progress().delivered_slot;
