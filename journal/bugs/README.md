@@ -30,6 +30,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Partly fixed |
 | [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed |
 | [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before its member migrates | Partly fixed |
+| [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats can keep a bank waiting over 10 s | Partly fixed |
 | [KB501](kb501-init-after-a-boot.md) | `init` accepted a key that had signed before a boot | Partly fixed |
 | [KB503](kb503-snapshot-from-a-rollback-to-0-4-0.md) | A snapshot from the moment of a rollback to 0.4.0 matched the runtime record | Fixed |
 | [KB506](kb506-redated-resend.md) | With dated ids, a re-dated resend was paid again | Partly fixed |
@@ -38,6 +39,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB515](kb515-cancellation-misses-a-dated-id.md) | `cancel` printed `cancelled` for a reference that was paid under its dated id | Partly fixed |
 | [KB516](kb516-comparison-misses-gateway-ids.md) | `reconcile --compare` called a gateway's paid row `missing` | Fixed |
 | [KB523](kb523-daemon-threads-at-exit.md) | A daemon thread inside a call at exit could abort the process | Partly fixed |
+| [KB524](kb524-state-exceeds-a-message.md) | A state with many members and cycles exceeded a peer message | Fixed |
 | [KB526](kb526-token-that-returns.md) | A token that returned was not found, and Python had no timeout | Fixed |
 | [KB529](kb529-no-revocation-lists.md) | A hub's stolen certificate could not be revoked | Partly fixed |
 | [KB553](kb553-valid-xml-refused.md) | The gateway refused some valid XML | Partly fixed |
@@ -119,6 +121,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB801](kb801-proofs-copied-before-the-budget.md) | Each request for proofs was answered before its budget was checked | Fixed |
 | [KB810](kb810-start-without-the-cold-store.md) | A start without `[cold_store]` counted the evicted slots as stored | Fixed |
 | [KB830](kb830-number-id-of-another-member.md) | `DLMR:7` could name another member than 7 | Fixed |
+| [KB831 to KB838](kb831-claims-join-distinct-payments.md) | Faults of the first claims | Fixed |
 | [KB840](kb840-namespace-that-is-no-uri.md) | A delivered namespace can be no URI | Open |
 | [KB850](kb850-cached-proof-vouches-for-forged-accounts.md) | A cached slot proof vouched for forged accounts | Fixed |
 | [KB851](kb851-observer-verifies-with-an-ended-set.md) | An observer verified blocks with a set that its own chain had ended | Fixed |
@@ -133,6 +136,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB869](kb869-half-applied-change.md) | `submit` denied any effect of a change whose validator set was cancelled | Fixed |
 | [KB870](kb870-substituted-settlement-agent.md) | The ceremony's final check missed a substituted settlement agent | Fixed |
 | [KB890](kb890-commented-out-row.md) | A row that was commented out was paid again | Fixed |
+| [KB891](kb891-observer-lacks-votes-in-a-halt.md) | An observer that restarted in a halt left the last payments `indeterminate` | Fixed |
 
 ## Open and partly fixed before that release
 
@@ -146,7 +150,6 @@ These are also [known issues](../../docs/known-issues.md), which give each trigg
 | [KB413](kb413-collapse-beyond-the-ceiling.md) | Goodput falls beyond about 400,000 transfers a second | Partly fixed | 400 MiB more memory with 32 MB blocks | Eight causes, each of which made a resend or a backlog expensive. The largest bank's backlog can still clear slowly |
 | [KB441](kb441-slow-third-at-the-peak.md) | Goodput falls while a third of the validators are slow | Partly fixed | Up to one more block in flight | Slow validators no longer relay or request what they have queued. Over `f` of them still set the chain's speed |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
-| [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats keeps a bank waiting over 10 s | Partly fixed | A penalized origin has less credit | Two causes in the client and two in the core. A chain that has fallen behind still catches up slowly, also with standbys |
 | [KB470](kb470-expired-backlog-starves-new-transfers.md) | After a halt, the proofs of expired transfers starve new ones | Partly fixed | An expired transfer can wait 20 s for a prover | Limits on waiting proofs, a longer timeout and a backoff. Recovery still takes 8 to 18 s |
 | [KB490](../release-0.5.0-measurements.md#the-end-of-a-cut) | The end of a region's outbound cut delays all banks on one machine | Open | | Measured only |
 | [KB451](kb451-change-of-400-validators.md) | 400 validators become slow under faults in a change of the set | Open | | Routing around overloaded validators gained nothing |
