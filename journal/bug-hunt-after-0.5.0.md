@@ -16,6 +16,11 @@ Each tester ran unchanged programs as separate processes, on one shared machine,
 |---|---|---|
 | Restarts, storage, keys | A late mount defeated the fix of KB31, and made that of KB608 refuse the right volume. A refused delta list blocked the corrected one (KB22). All three are fixed. The fix of KB503 costs an operator in version 3, which the promise now states | 23 faults under a recorded load; upgrades and rollbacks with 0.5.0; 69,780 transfers across key rotations; kills around the repair of KB600; 22 power losses of all |
 | Banks | Nine: a stale status made a paid row finally `limit_exceeded` (two triggers), remainders of KB6, KB10, KB45 and KB611, and three regressions | 17 rounds of concurrent commands of both releases under caps, kills and pauses |
+| Gateway | Ten, all about claims (KB831 to KB838). The worst gave 100 `ACSC` for one debit, so forms that share only an `EndToEndId` are no longer joined | 1,230 groups of racing forms through three gateways under faults; 3,704 payments of a fault load; 432 pages of the feed |
+| Reads, files, settlement totals | The first fix of KB6 read the whole chain for each new name, and was undone. A quoted row that was commented out (KB890). KB891 | A mixed network with 0.5.0, caps and 30 cycles; stalled block readers; 15 ordinary files |
+
+No tester has run the corrections of these finds, or a faulty peer against the fixes of KB700 to KB713 and KB850 to KB853.
+A separate model read all 45 groups of changes to existing tests. It found seven weaker than necessary, which were then repaired, and expected failures that accepted any error.
 
 One checker flagged 7 transfers around the switch that were `pending` and never paid. They were probably refused as `unmigrated`, which the promise "Accepted transfers" allows, but nobody confirmed that.
 
@@ -31,3 +36,9 @@ One checker flagged 7 transfers around the switch that were `pending` and never 
 - `verify --cold-store` checks no history or statement objects.
 - A replaced governance key, or a removed validator's key, can be given again.
 - A new batch name may be unpayable if every listed validator lacks old history, and `verify --unpaid` may miss a payment that 0.5.0 made under a retry's retry.
+
+## Failures of one CI run at a load average of 240
+
+- `valid_floods_are_limited_and_stall_nobody` found the chain behind, as in KB96.
+- `reconfiguration_brings_every_change_into_force_under_load` reported P4: the retiring validator had shown slot 38 of its 40. The testbed ends a run without waiting for a retiring validator, which may explain it. With that seed, 16 runs each of 0.5.0 and of the new code passed at a lower load.
+- In `a_stalled_key_generation_is_cancelled_and_its_keys_join_later`, one validator ended without a log line or a kernel message. Another process on the shared machine may have killed it; that is not shown.

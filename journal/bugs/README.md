@@ -121,7 +121,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB801](kb801-proofs-copied-before-the-budget.md) | Each request for proofs was answered before its budget was checked | Fixed |
 | [KB810](kb810-start-without-the-cold-store.md) | A start without `[cold_store]` counted the evicted slots as stored | Fixed |
 | [KB830](kb830-number-id-of-another-member.md) | `DLMR:7` could name another member than 7 | Fixed |
-| [KB831 to KB838](kb831-claims-join-distinct-payments.md) | Faults of the first claims | Fixed |
+| [KB831 to KB838](kb831-claims-join-distinct-payments.md) | Faults of the first claims | Partly fixed: KB835, KB836 |
 | [KB840](kb840-namespace-that-is-no-uri.md) | A delivered namespace can be no URI | Open |
 | [KB850](kb850-cached-proof-vouches-for-forged-accounts.md) | A cached slot proof vouched for forged accounts | Fixed |
 | [KB851](kb851-observer-verifies-with-an-ended-set.md) | An observer verified blocks with a set that its own chain had ended | Fixed |
