@@ -34,3 +34,16 @@ which would wait for the failing archive. Its assertions are unchanged, and 300 
 
 `result_files_hold_statuses_and_receipts_that_verify_offline` got `pending` for its expired row in 3 of 18 concurrent runs of the suite, and in none of 60 alone.
 Mock networks had fixed keys, so two that started in one millisecond had one id and shared their records of dates. Another test's later date then keeps the row open. That cause is inferred from the code. Each mock network now has its own keys.
+
+## The flood of offers and requests
+
+`valid_floods_are_limited_and_stall_nobody` failed in two CI runs after the fixes of release 0.5.0, both times in its flood of `BatchOffer`, `Request` and `Manifest`. The same test ran against both binaries, side by side:
+
+| Cores | Failures with 0.5.0 | With the fixes |
+|---|---|---|
+| Three for each run | Not run | 0 of 4 |
+| Two for a pair of runs, beside the simulator's tests | 0 of 6 | 0 of 6 |
+| Three for six runs and six busy loops | 6 of 12 | 11 of 12 |
+
+In two runs each, the five busiest validators together took 7.1 s of CPU time in that flood with 0.5.0, and 7.0 s with the fixes. Their threads that decode consensus messages took about a third more.
+So the test measures the machine's spare CPU time, and the last row does not exclude a small loss. Its limits and load are unchanged; nextest now runs it alone.
