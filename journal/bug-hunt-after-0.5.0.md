@@ -21,6 +21,8 @@ Each tester ran unchanged programs as separate processes, on one shared machine,
 
 No tester has run the corrections of these finds, or a faulty peer against the fixes of KB700 to KB713 and KB850 to KB853.
 A separate model read all 45 groups of changes to existing tests. It found seven weaker than necessary, which were then repaired, and expected failures that accepted any error.
+A second one confirmed those repairs, except that `a_header_is_searched_once` was never seen failing. It holds two points open: the new row of KB450 in the known misses is a lost target,
+and the flood test, which now runs alone, may hide a small regression in the decoding of consensus messages (KB96).
 
 One checker flagged 7 transfers around the switch that were `pending` and never paid. They were probably refused as `unmigrated`, which the promise "Accepted transfers" allows, but nobody confirmed that.
 
