@@ -12,3 +12,6 @@
 
 No test was moved out of CI. The first run took 809 s from a clean checkout with its dependencies downloaded, while other work kept the load average between 50 and 100.
 The simulator's targets were the longest stage, at 795 s, of which the build took 330 s. The slowest test, `no_answer_is_contradicted_at_the_edges_of_the_window`, took over 360 s.
+
+The Python suites follow the real-time tests. In a run whose host took up to 30% of the CPU time, all of them shared twelve cores, and six real-time tests timed out within four minutes, as did one of the status page.
+The same source had passed those seven on a quiet host. The new order was not timed.
