@@ -1,10 +1,11 @@
 //! One lazily established HTTP/2 connection to a validator.
 
+mod connector;
 mod dialer;
+mod health;
+mod socket;
 
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,44 +20,22 @@ use http::request::Builder as RequestBuilder;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use self::connector::{Connector, Sender, Target, find_cause};
 use crate::config::describe_validator;
 use crate::error::RequestError;
-use crate::failover::timing::{MAX_REQUEST_TIMEOUT, REQUEST_TIMEOUT};
-use crate::tls::{DiagnosedStream, TlsClient};
+use crate::tls::TlsClient;
 use crate::{Endpoint, Error};
 
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const MAX_RESPONSE_BYTES: usize = delmora_types::size_limits::MAX_FRAME_BYTES;
 /// A timeout runs in steps, so that a pause of this process uses up one step and does not count as the validator's failure.
 const TIMEOUT_STEP_COUNT: u32 = 4;
 /// How long a connection with an open request may receive nothing before it is probed.
 const SILENCE_PROBE_DELAY: Duration = Duration::from_millis(500);
 const JSON_CONTENT_TYPE: &str = "application/json";
-
-#[derive(Clone)]
-struct Sender {
-    requests: SendRequest<Full<Bytes>>,
-    failure: Arc<OnceLock<RequestError>>,
-    has_short_ack_delay: bool,
-}
-
-/// The attempts to connect, which outlast the timeout of the request that started them. The oldest
-/// continues for a slow link, while a later one is replaced often, in case packets were lost.
-#[derive(Default)]
-struct ConnectAttempts {
-    tasks: JoinSet<Result<Sender, RequestError>>,
-    /// At most two, with their start times.
-    handles: Vec<(Instant, AbortHandle)>,
-}
 
 /// Fails `request` with [`RequestError::Timeout`] after `timeout`.
 pub(crate) async fn apply_timeout<T>(
@@ -76,17 +55,9 @@ pub(crate) async fn apply_timeout<T>(
 pub(crate) struct Connection {
     pub validator: ValidatorIndex,
     pub base_url: String,
-    host: String,
-    port: u16,
-    source_ip: Option<IpAddr>,
-    tls: Option<TlsClient>,
-    sender: parking_lot::Mutex<Option<Sender>>,
-    /// Held while connecting, so that concurrent requests share one connection.
-    connect_attempts: tokio::sync::Mutex<ConnectAttempts>,
+    connector: Connector,
     /// By slot modulo the length.
     proof_request_locks: [tokio::sync::Mutex<()>; 8],
-    /// The completed reads of all its sockets.
-    read_count: Arc<AtomicU64>,
 }
 
 impl Connection {
@@ -121,20 +92,38 @@ impl Connection {
         Ok(Self {
             validator: endpoint.validator,
             base_url: endpoint.url.trim_end_matches('/').to_owned(),
-            host: host.trim_matches(['[', ']']).to_owned(),
-            port: uri.port_u16().unwrap_or(default_port),
-            source_ip,
-            tls,
-            sender: parking_lot::Mutex::default(),
-            connect_attempts: tokio::sync::Mutex::default(),
+            connector: Connector::new(Target {
+                host: host.trim_matches(['[', ']']).to_owned(),
+                port: uri.port_u16().unwrap_or(default_port),
+                source_ip,
+                tls,
+            }),
             proof_request_locks: Default::default(),
-            read_count: Arc::default(),
         })
     }
 
-    /// Makes the next request reconnect. The socket closes when its open requests end.
+    /// Makes the next request reconnect if the connection [is broken](Self::is_broken). That of a slow
+    /// validator is kept, since a handshake would add to its load.
     pub fn close(&self) {
-        *self.sender.lock() = None;
+        if self.is_broken(false) {
+            self.release_socket();
+        }
+    }
+
+    /// Makes the next request reconnect. The socket closes when its open requests end.
+    pub fn release_socket(&self) {
+        self.connector.release_sender();
+    }
+
+    /// Returns how many sockets were released. A change means that earlier requests are on such a socket.
+    pub fn get_release_count(&self) -> u64 {
+        self.connector.get_release_count()
+    }
+
+    /// Records that a request is overdue, and returns whether the connection no longer delivers. It gets
+    /// more time if the client `has_alternative`: another validator that answers.
+    pub fn is_broken(&self, has_alternative: bool) -> bool {
+        self.connector.is_broken(has_alternative)
     }
 
     /// Lets one of the callers that lack the proof of `slot` request it at a time.
@@ -147,8 +136,8 @@ impl Connection {
     /// busy with a request answers the probe, and on a slow link earlier bytes arrive.
     pub async fn wait_for_silence(&self, timeout: Duration) -> RequestError {
         loop {
-            let read_count = self.read_count.load(Ordering::Relaxed);
-            let is_silent = || self.read_count.load(Ordering::Relaxed) == read_count;
+            let read_count = self.connector.get_read_count();
+            let is_silent = || self.connector.get_read_count() == read_count;
             sleep(SILENCE_PROBE_DELAY).await;
             if is_silent()
                 && let Err(error @ RequestError::Timeout(_)) = self.probe_slot(timeout).await
@@ -190,7 +179,7 @@ impl Connection {
         }
         let response = self.send_request(request, Bytes::new()).await?;
         let flow_state = parse_flow_state(response.headers());
-        let status: Status = read_json(response).await?;
+        let status: Status = self.record_response(read_json(response).await)?;
         match status.state {
             ValidatorState::Ready => Ok((status, flow_state)),
             ValidatorState::CatchingUp => Err(RequestError::Transport("catching up".into())),
@@ -199,7 +188,7 @@ impl Connection {
 
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
         let request = self.build_request(Method::GET, path, JSON_CONTENT_TYPE);
-        read_json(self.send_request(request, Bytes::new()).await?).await
+        self.record_response(read_json(self.send_request(request, Bytes::new()).await?).await)
     }
 
     pub async fn post_json(
@@ -213,7 +202,7 @@ impl Connection {
     }
 
     pub async fn get_binary(&self, path: &str) -> Result<Bytes, RequestError> {
-        read_body(self.open_stream(path).await?).await
+        self.record_response(read_body(self.open_stream(path).await?).await)
     }
 
     pub async fn post_binary(&self, path: &str, body: Bytes) -> Result<Bytes, RequestError> {
@@ -228,11 +217,9 @@ impl Connection {
         max_bytes: usize,
     ) -> Result<Bytes, RequestError> {
         let request = self.build_request(Method::POST, path, BINARY_CONTENT_TYPE);
-        read_limited_body(
-            check_status(self.send_request(request, body).await?).await?,
-            max_bytes,
-        )
-        .await
+        let response = self.send_request(request, body).await?;
+        let body = async { read_limited_body(check_status(response).await?, max_bytes).await };
+        self.record_response(body.await)
     }
 
     /// Like [`Self::post_binary`], and returns the response's headers whatever its status.
@@ -252,12 +239,20 @@ impl Connection {
         let mut response = self.send_request(request, body).await?;
         let headers = std::mem::take(response.headers_mut());
         let body = async { read_body(check_status(response).await?).await };
-        Ok((headers, body.await))
+        Ok((headers, self.record_response(body.await)))
     }
 
     pub async fn open_stream(&self, path: &str) -> Result<Incoming, RequestError> {
         let request = self.build_request(Method::GET, path, BINARY_CONTENT_TYPE);
         check_status(self.send_request(request, Bytes::new()).await?).await
+    }
+
+    /// Only a whole response shows that the connection delivers, since headers pass a full HTTP/2 window.
+    fn record_response<T>(&self, result: Result<T, RequestError>) -> Result<T, RequestError> {
+        if !matches!(result, Err(RequestError::Transport(_))) {
+            self.connector.record_response();
+        }
+        result
     }
 
     fn build_request(
@@ -290,7 +285,8 @@ impl Connection {
             mut requests,
             failure,
             has_short_ack_delay,
-        } = self.get_sender().await?;
+            ..
+        } = self.connector.get_sender().await?;
         if has_short_ack_delay {
             request = request.header(SHORT_ACK_DELAY_HEADER.0, SHORT_ACK_DELAY_HEADER.1);
         }
@@ -299,93 +295,6 @@ impl Connection {
             .map_err(RequestError::from_transport)?;
         (requests.send_request(request).await).map_err(|error| find_cause(&failure, error))
     }
-
-    async fn get_sender(&self) -> Result<Sender, RequestError> {
-        let mut attempts = self.connect_attempts.lock().await;
-        let is_open = |sender: &Sender| !sender.requests.is_closed();
-        if let Some(sender) = self.sender.lock().clone().filter(is_open) {
-            return Ok(sender);
-        }
-        // An attempt may have ended long ago, so only its open connection counts.
-        let finished = std::iter::from_fn(|| attempts.tasks.try_join_next());
-        let sender = match finished.flatten().flatten().find(is_open) {
-            Some(sender) => Ok(sender),
-            None => self.join_attempts(&mut attempts).await,
-        };
-        *attempts = ConnectAttempts::default();
-        *self.sender.lock() = sender.as_ref().ok().cloned();
-        sender
-    }
-
-    async fn join_attempts(&self, attempts: &mut ConnectAttempts) -> Result<Sender, RequestError> {
-        let ConnectAttempts { tasks, handles } = attempts;
-        handles.retain(|(_, handle)| !handle.is_finished());
-        // Less than `REQUEST_TIMEOUT`, so that a request's retry finds that request's attempt old.
-        let is_old = |(started_at, _): &(Instant, _)| started_at.elapsed() >= REQUEST_TIMEOUT / 2;
-        if handles.last().is_none_or(is_old) {
-            if let Some((_, replaced)) = handles.get(1) {
-                replaced.abort();
-            }
-            handles.truncate(1);
-            let attempt = apply_timeout(MAX_REQUEST_TIMEOUT, self.start_connection()?);
-            handles.push((Instant::now(), tasks.spawn(attempt)));
-        }
-        loop {
-            match tasks.join_next().await {
-                Some(Ok(result)) => return result,
-                Some(Err(_)) => {}
-                None => return Err(RequestError::from_transport("the runtime shut down")),
-            }
-        }
-    }
-
-    fn start_connection(
-        &self,
-    ) -> Result<impl Future<Output = Result<Sender, RequestError>> + use<>, RequestError> {
-        let credentials = (self.tls.as_ref().map(TlsClient::reload_credentials)).transpose()?;
-        let (host, port, source_ip) = (self.host.clone(), self.port, self.source_ip);
-        let read_count = self.read_count.clone();
-        Ok(async move {
-            let addresses = (tokio::net::lookup_host((host.as_str(), port)).await)
-                .map_err(RequestError::from_transport)?;
-            let stream = (dialer::connect_tcp(addresses, source_ip).await)
-                .map_err(RequestError::from_transport)?;
-            let has_short_ack_delay = delmora_tcp::has_short_ack_delay(&stream);
-            match credentials {
-                None => start_http2(stream, has_short_ack_delay, read_count).await,
-                Some(tls) => {
-                    let stream = tls.connect_stream(&host, stream).await?;
-                    start_http2(stream, has_short_ack_delay, read_count).await
-                }
-            }
-        })
-    }
-}
-
-async fn start_http2(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    has_short_ack_delay: bool,
-    read_count: Arc<AtomicU64>,
-) -> Result<Sender, RequestError> {
-    let failure = Arc::new(OnceLock::new());
-    let stream = DiagnosedStream {
-        stream,
-        failure: failure.clone(),
-        read_count,
-    };
-    let (requests, connection) = Builder::new(TokioExecutor::new())
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(256 << 10)
-        .handshake(TokioIo::new(stream))
-        .await
-        .map_err(|error| find_cause(&failure, error))?;
-    tokio::spawn(connection);
-    Ok(Sender {
-        requests,
-        failure,
-        has_short_ack_delay,
-    })
 }
 
 /// Returns the body of a successful `response`.
@@ -419,13 +328,6 @@ pub(crate) fn parse_flow_state(headers: &HeaderMap) -> FlowState {
 pub(crate) fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
     let seconds = headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
     Some(Duration::from_secs(seconds))
-}
-
-fn find_cause(failure: &OnceLock<RequestError>, error: hyper::Error) -> RequestError {
-    failure
-        .get()
-        .cloned()
-        .unwrap_or_else(|| RequestError::from_transport(error))
 }
 
 async fn read_body(body: Incoming) -> Result<Bytes, RequestError> {

@@ -155,12 +155,14 @@ struct Submitter {
     /// For each unresolved transfer that a validator has declined.
     declines: HashMap<TransferId, Declines>,
     requests: HashMap<RequestId, (EndpointIndex, Request, AbortHandle)>,
+    /// For each endpoint, the release count of its connection at the last status request.
+    probe_release_counts: Vec<u64>,
     tasks: JoinSet<(RequestId, RequestResult)>,
 }
 
 impl Submitter {
     fn new(pool: Arc<Pool>, statistics: SharedStatistics, config: &ClientConfig) -> Self {
-        let failover = Failover::new(FailoverConfig {
+        let mut failover = Failover::new(FailoverConfig {
             regions: pool.list_regions(),
             max_block_bytes: pool.verifier.get_genesis().get_parameters().max_block_bytes,
             slot_interval: Duration::from_millis(
@@ -171,8 +173,10 @@ impl Submitter {
             ),
             submit_timeout: config.submit_timeout,
         });
+        failover.set_jitter_seed(rand::random());
         Self {
             network_id: pool.verifier.get_genesis().get_network_id(),
+            probe_release_counts: vec![0; pool.connections.len()],
             pool,
             statistics,
             failover,
@@ -216,7 +220,13 @@ impl Submitter {
             let times = (self.origin.elapsed(), get_unix_time_ms());
             (arrivals.drain(..)).for_each(|entry| self.add_entry(entry, times));
             self.scan_expiries();
-            for action in self.failover.poll_actions(self.origin.elapsed()) {
+            let (now, connections) = (self.origin.elapsed(), &self.pool.connections);
+            (self.failover).check_connections(now, |endpoint, has_alternative| {
+                // A read may have replaced the probe's connection already.
+                connections[endpoint].get_release_count() != self.probe_release_counts[endpoint]
+                    || connections[endpoint].is_broken(has_alternative)
+            });
+            for action in self.failover.poll_actions(now) {
                 self.perform_action(action);
             }
             let active = self.failover.get_active_endpoint();
@@ -292,7 +302,7 @@ impl Submitter {
                     .record_failure(endpoint, &RequestError::Timeout(REQUEST_TIMEOUT));
                 task.abort();
             }
-            Action::Disconnect(endpoint) => self.pool.connections[endpoint].close(),
+            Action::Disconnect(endpoint) => self.pool.connections[endpoint].release_socket(),
             Action::SendPadding(endpoint, byte_count) => {
                 let pool = self.pool.clone();
                 // Release 0.4.0 answers 404, and probes find any other failure.
@@ -400,6 +410,8 @@ impl Submitter {
                 })
             }
             Request::Status => {
+                self.probe_release_counts[endpoint] =
+                    pool.connections[endpoint].get_release_count();
                 let silent_peer = self.failover.find_silent_peer(endpoint);
                 self.tasks.spawn(async move {
                     let connection = &pool.connections[endpoint];

@@ -13,7 +13,6 @@ use rustls::AlertDescription;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use x509_parser::certificate::Validity;
@@ -114,11 +113,11 @@ impl Credentials {
         })
     }
 
-    pub async fn connect_stream(
+    pub async fn connect_stream<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         host: &str,
-        stream: TcpStream,
-    ) -> Result<TlsStream<TcpStream>, RequestError> {
+        stream: S,
+    ) -> Result<TlsStream<S>, RequestError> {
         let name = ServerName::try_from(host.to_owned()).map_err(RequestError::from_transport)?;
         self.connector
             .connect(name, stream)

@@ -14,7 +14,7 @@ use delmora_types::{MemberId, Slot, ValidatorIndex};
 use crate::api::{Admission, Api, ApiRequest, Caller, Condition, OpenRequest};
 use crate::banks::BankTask;
 use crate::queue::{NodeIndex, Task};
-use crate::{Crash, Simulation, cost};
+use crate::{Crash, Fault, Simulation, ValidatorSet, cost};
 
 impl Simulation {
     fn schedule_bank_task(&mut self, delay_ms: u64, task: BankTask) {
@@ -155,11 +155,17 @@ impl Simulation {
     }
 
     fn poll_bank(&mut self, index: usize) {
-        let now_ms = self.queue.now_ms;
-        for action in self.banks.banks[index]
-            .failover
-            .poll_actions(Duration::from_millis(now_ms))
-        {
+        let (now_ms, now) = (self.queue.now_ms, Duration::from_millis(self.queue.now_ms));
+        let paused = (self.iter_faults()).fold(ValidatorSet::default(), |set, fault| match fault {
+            Fault::Pause(validators) => set | *validators,
+            _ => set,
+        });
+        let bank = &mut self.banks.banks[index];
+        // A process that is not paused answers a probe at once, unless the request was lost.
+        (bank.failover).check_connections(now, |endpoint, _| {
+            !paused.contains(bank.endpoints[endpoint])
+        });
+        for action in bank.failover.poll_actions(now) {
             let Action::Send {
                 id,
                 endpoint,

@@ -119,7 +119,7 @@ impl Banks {
         let mut random = SmallRng::seed_from_u64(scenario.seed.rotate_left(32));
         let create_bank = |bank| {
             let endpoints = sample_endpoints(scenario, region_delays_ms, bank, &mut random);
-            let failover = Failover::new(FailoverConfig {
+            let mut failover = Failover::new(FailoverConfig {
                 regions: endpoints
                     .iter()
                     .map(|validator| scenario.get_region(*validator).to_string())
@@ -128,6 +128,7 @@ impl Banks {
                 max_block_bytes: scenario.parameters.max_block_bytes,
                 submit_timeout: SUBMIT_TIMEOUT,
             });
+            failover.set_jitter_seed(bank as u64);
             Bank {
                 endpoints,
                 failover,

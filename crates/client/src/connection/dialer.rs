@@ -6,13 +6,40 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::sleep;
 
 /// How long an address is tried alone before the next is tried too (RFC 8305).
 const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
+/// The time between attempts to a host that accepts none. The kernel's own retransmissions become rare.
+const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Connects to `host`. The first attempt continues for a slow link, while a second one is replaced
+/// often, in case packets were lost. The result of either ends both.
+pub(crate) async fn connect_host(
+    host: &str,
+    port: u16,
+    source_ip: Option<IpAddr>,
+) -> io::Result<TcpStream> {
+    let dial = async || connect_tcp(lookup_host((host, port)).await?, source_ip).await;
+    let redial = async {
+        sleep(REDIAL_INTERVAL).await;
+        loop {
+            if let Ok(result) = tokio::time::timeout(REDIAL_INTERVAL, dial()).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = dial() => result,
+        result = redial => result,
+    }
+}
+
 /// Returns the first connection that any of `addresses` accepts.
-pub(crate) async fn connect_tcp(
+async fn connect_tcp(
     mut addresses: impl Iterator<Item = SocketAddr>,
     source_ip: Option<IpAddr>,
 ) -> io::Result<TcpStream> {

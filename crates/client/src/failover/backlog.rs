@@ -11,7 +11,8 @@ use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::send_queue::{Lane, QueuedTransfer, SendQueue};
 use super::timing::{
-    DRAIN_TIMEOUT_COUNT, MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing,
+    DRAIN_TIMEOUT_COUNT, MAX_STALL_TIMEOUT, MERGE_AGE, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT,
+    Timing,
 };
 use super::transfer_map::TransferMap;
 use super::window::Window;
@@ -242,6 +243,15 @@ impl Backlog {
             .min()
     }
 
+    /// Returns since when the active validator's oldest request waits whose transfers can still take effect.
+    pub fn find_open_since(&self, now: Time) -> Option<Time> {
+        let is_open = |submission: &&Submission| {
+            matches!(submission.role, Role::Active { .. }) && now < submission.deadline
+        };
+        let submission = self.submissions.values().find(is_open)?;
+        Some(submission.due_at.max(self.finalized_since))
+    }
+
     /// Returns the endpoints that the oldest transfer was sent to.
     pub fn get_oldest_holders(&self) -> EndpointSet {
         (self.entries.get_first()).map_or_else(EndpointSet::default, |(_, entry)| entry.holders)
@@ -324,7 +334,8 @@ impl Backlog {
         for id in transfers {
             if let Some(entry) = self.entries.get_mut(*id) {
                 entry.waiting_since = Some(outbox.now);
-                entry.ends_request = Some(id) == transfers.last();
+                entry.ends_request =
+                    Some(id) == transfers.last() && outbox.now < entry.submitted_at + MERGE_AGE;
                 entry.resubmission_count += 1;
                 outbox.counters.resubmitted_transfer_count += 1;
             }
@@ -580,11 +591,13 @@ impl Backlog {
 
     /// Copies the oldest request that the active validator has skipped to the first of `rank_standbys`.
     /// It counts as skipped once a request that is `margin` newer is finalized.
-    /// Each further copy goes to another standby, after twice the margin. Returns whether to call it again.
+    /// Each further copy goes to another standby, after twice the margin. No copy follows one to a slow standby
+    /// for that one's `get_pause`. Returns whether to call it again.
     pub fn copy_skipped_request(
         &mut self,
         margin: Duration,
         rank_standbys: impl FnOnce(EndpointSet) -> Vec<EndpointIndex>,
+        get_pause: impl FnOnce(EndpointIndex) -> Duration,
         outbox: &mut Outbox,
     ) -> bool {
         let (now, backoff) = (outbox.now, Backoff::new(margin, margin.max(POLL_TIMEOUT)));
@@ -622,6 +635,10 @@ impl Backlog {
             true => standbys[copy_count as usize % standbys.len()],
             false => standbys[0],
         };
+        let pause = get_pause(endpoint);
+        if !pause.is_zero() {
+            self.next_copy_at = self.next_copy_at.max(now + pause);
+        }
         let role = match copy_count {
             0 => Role::Copy,
             _ => Role::Redundant,

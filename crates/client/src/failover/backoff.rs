@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::message::Time;
+use super::outbox::Outbox;
 
 /// A delay that doubles with each attempt, from `initial_delay` to `max_delay`.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +41,15 @@ impl Backoff {
         if now >= self.ends_at {
             self.ends_at = now + self.get_delay(self.attempt_count);
             self.attempt_count = self.attempt_count.saturating_add(1);
+        }
+    }
+
+    /// Like [`Self::start_delay`], with jitter.
+    pub(super) fn start_jittered_delay(&mut self, outbox: &mut Outbox) {
+        let now = outbox.now;
+        if now >= self.ends_at {
+            self.start_delay(now);
+            self.ends_at = now + outbox.apply_jitter(self.ends_at - now);
         }
     }
 

@@ -10,10 +10,10 @@ use super::message::{Action, EndpointIndex, Failure, Request, RequestId, Respons
 use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
-    CANARY_BACKOFF, COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR,
-    MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, RECOVERY_PROBE_INTERVAL,
-    REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE, estimate_response_time,
-    get_link_delay,
+    CANARY_BACKOFF, COLD_RESPONSE_TIME, CONNECTION_CHECK_INTERVAL, FAILURE_PENALTY, FAULT_WEIGHT,
+    IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT,
+    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE,
+    estimate_response_time, get_link_delay, get_overload_pause,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -60,6 +60,15 @@ pub(super) struct EndpointState {
     /// Whether the client only waits for `overdue_probe`, on the old connection. A frozen validator would
     /// otherwise resume with a TLS handshake for each timeout of each bank.
     is_parked: bool,
+    /// Whether the caller has found the connection of an overdue probe broken.
+    is_broken: bool,
+    /// The response times of the last two status requests, and the shortest so far.
+    probe_times: [Duration; 2],
+    min_probe_time: Duration,
+    /// How long it is spared optional work, with jitter; zero unless it is slow. See [`get_overload_pause`].
+    pub overload_pause: Duration,
+    /// It gets no probe before this time.
+    paused_until: Time,
     /// The size of its last padding, or 0 if it may have a new connection since, and when that was sent.
     pub padding_bytes: usize,
     pub padded_at: Option<Time>,
@@ -72,11 +81,36 @@ impl EndpointState {
         self.response_time.unwrap_or(COLD_RESPONSE_TIME)
     }
 
-    /// Returns whether a parked endpoint gets a new connection now: it `is_needed`, or its probe was cancelled.
-    pub fn end_parking(&mut self, is_needed: bool) -> bool {
-        let is_ended = self.is_parked && (is_needed || self.overdue_probe.is_none());
+    /// Returns whether a parked endpoint gets a new connection now: it `is_needed` and its connection is
+    /// broken, or its probe was cancelled.
+    pub fn end_parking(&mut self, is_needed: bool, outbox: &mut Outbox) -> bool {
+        let is_ended =
+            self.is_parked && (is_needed && self.is_broken || self.overdue_probe.is_none());
         self.is_parked &= !is_ended;
+        self.is_broken &= !is_ended;
+        if self.is_parked && is_needed {
+            outbox.poll_timer(outbox.now + CONNECTION_CHECK_INTERVAL);
+        }
         is_ended
+    }
+
+    /// One late answer can be due to an outage, so only two in a row show that the validator is slow.
+    fn record_probe_time(
+        &mut self,
+        probe_time: Duration,
+        own_delay: Duration,
+        outbox: &mut Outbox,
+    ) {
+        self.min_probe_time = self.min_probe_time.min(probe_time);
+        self.probe_times = [probe_time, self.probe_times[0]];
+        let delay =
+            (probe_time.min(self.probe_times[1])).saturating_sub(self.min_probe_time + own_delay);
+        self.overload_pause = outbox.apply_jitter(get_overload_pause(delay));
+        self.paused_until = match self.overload_pause.is_zero() {
+            true => Time::ZERO,
+            false => outbox.now + self.overload_pause,
+        };
+        self.link_delay = get_link_delay(probe_time);
     }
 }
 
@@ -93,6 +127,8 @@ pub(super) struct Endpoints {
     pub ranking: Ranking,
     /// The highest slot of any receipt or chain proof.
     pub proved_slot: Slot,
+    /// How long a probe can wait behind the bank's own requests.
+    pub own_delay: Duration,
     probes: BTreeMap<RequestId, Probe>,
     /// The time through which the fault scores have drained.
     drained_at: Time,
@@ -122,6 +158,11 @@ impl Endpoints {
             is_unauthorized: false,
             overdue_probe: None,
             is_parked: false,
+            is_broken: false,
+            probe_times: [Duration::ZERO; 2],
+            min_probe_time: Duration::MAX,
+            overload_pause: Duration::ZERO,
+            paused_until: Time::ZERO,
             padding_bytes: 0,
             padded_at: None,
             link_delay: Duration::ZERO,
@@ -130,6 +171,7 @@ impl Endpoints {
             states: vec![state; regions.len()],
             ranking: Ranking::new(regions),
             proved_slot: Slot(0),
+            own_delay: Duration::ZERO,
             probes: BTreeMap::new(),
             drained_at: Time::ZERO,
         }
@@ -254,8 +296,9 @@ impl Endpoints {
         outbox: &mut Outbox,
     ) -> bool {
         let is_equal = |probe: &Probe| probe.endpoint == endpoint && probe.request == request;
-        let due_at = due_at.max(self.states[endpoint].probe_backoff.ends_at);
-        let is_open = self.states[endpoint].is_parked || self.probes.values().any(is_equal);
+        let state = &self.states[endpoint];
+        let due_at = (due_at.max(state.probe_backoff.ends_at)).max(state.paused_until);
+        let is_open = state.is_parked || self.probes.values().any(is_equal);
         if is_open || !outbox.poll_timer(due_at) {
             return false;
         }
@@ -280,7 +323,9 @@ impl Endpoints {
     /// Repeats the open status request to `endpoint`, with the same timeout. If a packet was lost,
     /// the next one makes TCP retransmit it at once, where the kernel's timer can take 200 ms.
     pub fn repeat_status_request(&mut self, endpoint: EndpointIndex, outbox: &mut Outbox) {
-        if let Some(probe) = self.find_status_request(endpoint).cloned() {
+        if let Some(probe) = self.find_status_request(endpoint).cloned()
+            && self.states[endpoint].overload_pause.is_zero()
+        {
             self.start_probe(probe, outbox);
         }
     }
@@ -292,6 +337,24 @@ impl Endpoints {
     fn find_status_request(&self, endpoint: EndpointIndex) -> Option<&Probe> {
         let mut probes = self.probes.values();
         probes.find(|probe| probe.endpoint == endpoint && probe.request == Request::Status)
+    }
+
+    /// Asks `is_broken` about each endpoint whose status request is overdue.
+    pub fn check_connections(
+        &mut self,
+        now: Time,
+        mut is_broken: impl FnMut(EndpointIndex, bool) -> bool,
+    ) {
+        for endpoint in 0..self.states.len() {
+            let is_late = |probe: &Probe| now >= probe.sent_at + REQUEST_TIMEOUT;
+            let is_overdue = self.states[endpoint].is_parked
+                || self.find_status_request(endpoint).is_some_and(is_late);
+            let is_answering = |(other, state): (_, &EndpointState)| {
+                other != endpoint && state.answered_at.is_some()
+            };
+            self.states[endpoint].is_broken =
+                is_overdue && is_broken(endpoint, self.states.iter().enumerate().any(is_answering));
+        }
     }
 
     /// Ends the probes that have timed out, and parks the endpoints of the status requests among them.
@@ -307,14 +370,15 @@ impl Endpoints {
         };
         let expired: Vec<_> = self.probes.extract_if(.., is_expired).collect();
         for (id, probe) in expired {
-            match &mut self.states[probe.endpoint].overdue_probe {
-                overdue @ None if probe.request == Request::Status => {
-                    *overdue = Some((id, probe.sent_at));
-                }
-                _ => outbox.actions.push(Action::Cancel(id)),
-            }
-            self.record_result(outbox.now, &probe, &Err(Failure::Unavailable));
-            self.states[probe.endpoint].is_parked |= probe.request == Request::Status;
+            let state = &mut self.states[probe.endpoint];
+            // An earlier overdue probe is on a broken connection, unless the endpoint is parked for it.
+            let cancelled = match probe.request == Request::Status && !state.is_parked {
+                true => (state.overdue_probe.replace((id, probe.sent_at))).map(|(id, _)| id),
+                false => Some(id),
+            };
+            outbox.actions.extend(cancelled.map(Action::Cancel));
+            state.is_parked |= probe.request == Request::Status;
+            self.record_result(&probe, &Err(Failure::Unavailable), outbox);
         }
         for state in &mut self.states {
             let overdue = (state.overdue_probe)
@@ -325,36 +389,55 @@ impl Endpoints {
 
     /// Returns the endpoint of request `id` and when it was sent, if that is an open probe.
     pub fn find_probe(&self, id: RequestId) -> Option<(EndpointIndex, Time)> {
-        (self.probes.get(&id)).map(|probe| (probe.endpoint, probe.sent_at))
+        let find_overdue = |(endpoint, state): (_, &EndpointState)| {
+            let (open, sent_at) = state.overdue_probe.filter(|_| state.is_parked)?;
+            (open == id).then_some((endpoint, sent_at))
+        };
+        (self
+            .probes
+            .get(&id)
+            .map(|probe| (probe.endpoint, probe.sent_at)))
+        .or_else(|| self.states.iter().enumerate().find_map(find_overdue))
     }
 
     /// Records the result of request `id` if that is an open probe, and returns its endpoint.
     pub fn handle_response(
         &mut self,
-        now: Time,
         id: RequestId,
         result: &Result<Response, Failure>,
+        outbox: &mut Outbox,
     ) -> Option<EndpointIndex> {
-        let Some(probe) = self.probes.remove(&id) else {
-            for state in &mut self.states {
-                if let Some((_, sent_at)) = state.overdue_probe.take_if(|(open, _)| *open == id) {
-                    state.is_parked = false;
-                    if result.is_ok() {
-                        state.link_delay = get_link_delay(now - sent_at);
-                    }
-                }
-            }
-            return None;
-        };
-        self.record_result(now, &probe, result);
+        let probe = (self.probes.remove(&id)).or_else(|| self.take_overdue_probe(id))?;
+        self.record_result(&probe, result, outbox);
         Some(probe.endpoint)
     }
 
-    fn record_result(&mut self, now: Time, probe: &Probe, result: &Result<Response, Failure>) {
+    /// Ends the overdue probe `id`, and returns it unless its connection was replaced.
+    fn take_overdue_probe(&mut self, id: RequestId) -> Option<Probe> {
+        self.states
+            .iter_mut()
+            .enumerate()
+            .find_map(|(endpoint, state)| {
+                let (_, sent_at) = state.overdue_probe.take_if(|(open, _)| *open == id)?;
+                std::mem::take(&mut state.is_parked).then_some(Probe {
+                    endpoint,
+                    request: Request::Status,
+                    sent_at,
+                })
+            })
+    }
+
+    fn record_result(
+        &mut self,
+        probe: &Probe,
+        result: &Result<Response, Failure>,
+        outbox: &mut Outbox,
+    ) {
+        let now = outbox.now;
         let state = &mut self.states[probe.endpoint];
         match *result {
             Ok(Response::Status(slot)) => {
-                state.link_delay = state.link_delay.min(get_link_delay(now - probe.sent_at));
+                state.record_probe_time(now - probe.sent_at, self.own_delay, outbox);
                 if state.answered_at.replace(now).is_some() {
                     let sample = now - probe.sent_at;
                     state.response_time = Some(estimate_response_time(

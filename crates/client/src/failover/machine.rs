@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use delmora_types::api::FlowState;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::backlog::{Backlog, Referral, Role, Submission};
 use super::backoff::Backoff;
@@ -68,7 +70,7 @@ impl Failover {
             backlog: Backlog::new(timing),
             selector: Selector::new(config.regions, timing),
             schedule: SendSchedule::new(config.slot_interval),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(),
             linger_until: Time::ZERO,
             emptied_at: Time::ZERO,
             overload_backoff: RETRY_BACKOFF,
@@ -83,6 +85,22 @@ impl Failover {
     /// standbys, have declined it.
     pub fn set_max_faults(&mut self, max_faults: usize) {
         self.max_faults = max_faults;
+    }
+
+    /// Seeds the jitter of the backoffs. Banks that share validators need different seeds.
+    pub fn set_jitter_seed(&mut self, seed: u64) {
+        self.outbox.random = SmallRng::seed_from_u64(seed);
+    }
+
+    /// Asks `is_broken` about the connection to each endpoint whose probe is overdue, and tells it whether another
+    /// endpoint answers. Call it before [`Self::poll_actions`]. A connection that is not broken is replaced only
+    /// after 64 s without an answer.
+    pub fn check_connections(
+        &mut self,
+        now: Time,
+        is_broken: impl FnMut(EndpointIndex, bool) -> bool,
+    ) {
+        self.selector.endpoints.check_connections(now, is_broken);
     }
 
     /// Queues a transfer. It ends exactly once: in [`Self::handle_response`], by [`Action::Abandon`], or in [`Self::remove_transfer`].
@@ -186,8 +204,8 @@ impl Failover {
         self.outbox.now = now;
         let submission = self.backlog.close_submission(id);
         let endpoint = submission.as_ref().map(|submission| submission.endpoint);
-        let Some(endpoint) =
-            endpoint.or_else(|| self.selector.endpoints.handle_response(now, id, &result))
+        let Some(endpoint) = endpoint
+            .or_else(|| (self.selector.endpoints).handle_response(id, &result, &mut self.outbox))
         else {
             return Vec::new();
         };
@@ -464,8 +482,9 @@ impl Failover {
                 (self.backlog).is_blocked(is_window_stated && now < self.overload_backoff.ends_at);
             self.backlog.window.record_usage(now, is_blocked);
             // Otherwise a validator could prevent every comparison by keeping its window closed.
-            let is_held =
-                is_blocked && (is_window_stated || self.backlog.window.is_backlogged(now));
+            let is_held = is_blocked
+                && (is_window_stated || self.backlog.window.is_backlogged(now))
+                || now < self.get_gap_end();
             while is_held && self.try_send_canary(self.backlog.find_newest_transfer()) {}
             if !self.poll_route() {
                 break;
@@ -474,10 +493,11 @@ impl Failover {
         let margin = self.selector.latency.max(2 * self.timing.slot_interval)
             + (self.timing).get_queueing_delay(self.backlog.window.open_bytes);
         let rank_standbys = |holders| self.selector.rank_standbys(holders);
+        let get_pause = |endpoint: usize| self.selector.endpoints.states[endpoint].overload_pause;
         while !self.selector.is_chain_backlogged(now)
             && self
                 .backlog
-                .copy_skipped_request(margin, rank_standbys, &mut self.outbox)
+                .copy_skipped_request(margin, rank_standbys, get_pause, &mut self.outbox)
         {}
         std::mem::take(&mut self.outbox.actions)
     }
@@ -533,7 +553,7 @@ impl Failover {
         self.backlog.drain_route(get_resend_time);
         self.schedule.clear_samples();
         self.overload_backoff.reset_delay();
-        self.linger_until = Time::ZERO;
+        (self.linger_until, self.emptied_at) = (Time::ZERO, Time::ZERO);
     }
 
     /// Returns when the next request is due, or `None` if nothing can be sent.
@@ -549,7 +569,20 @@ impl Failover {
             Some(send_at) => send_at,
             None => self.linger_until,
         };
-        Some(send_at.max(self.overload_backoff.ends_at))
+        Some((send_at.max(self.overload_backoff.ends_at)).max(self.get_gap_end()))
+    }
+
+    /// Returns the time before which no small request follows the open ones. So a validator that is slow, or
+    /// whose chain is halted, gets fewer and larger requests, and its first receipts end the wait.
+    fn get_gap_end(&self) -> Time {
+        let open_since = (self.backlog.find_open_since(self.outbox.now))
+            .filter(|_| self.backlog.queue.timely_bytes < Self::FULL_REQUEST_BYTES);
+        let Some(open_since) = open_since else {
+            return Time::ZERO;
+        };
+        let pause = self.selector.endpoints.states[self.get_active_endpoint()].overload_pause;
+        self.emptied_at
+            + (self.timing).get_request_gap(self.emptied_at.saturating_sub(open_since), pause)
     }
 
     /// Sends `transfer` as a canary if one is due, and returns whether it did.

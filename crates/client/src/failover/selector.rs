@@ -293,6 +293,7 @@ impl Selector {
             .is_some_and(|since| outbox.poll_timer(since + self.timing.get_late_threshold()));
         let waiting_since = waiting_since.map(|since| since.max(self.route.started_at));
         self.endpoints.drain_fault_scores(now, self.route.endpoint);
+        self.endpoints.own_delay = get_transmission_time(open_bytes);
         self.endpoints.expire_probes(outbox);
         self.reconnect_parked(outbox);
         self.update_standbys(outbox);
@@ -315,7 +316,7 @@ impl Selector {
         let (kind, replacement) = self.poll_searches(holders, open_bytes, outbox)?;
         outbox.counters.failover_count += u64::from(replacement != self.route.endpoint);
         let resend_delay = self.get_resend_delay(now, kind, open_bytes);
-        self.fail_over(now, kind, replacement);
+        self.fail_over(kind, replacement, outbox);
         Some(resend_delay)
     }
 
@@ -324,7 +325,7 @@ impl Selector {
         for endpoint in 0..self.endpoints.states.len() {
             let is_active = endpoint == self.route.endpoint;
             let is_needed = is_active || !self.route.searches.is_empty();
-            if self.endpoints.states[endpoint].end_parking(is_needed) {
+            if self.endpoints.states[endpoint].end_parking(is_needed, outbox) {
                 outbox.actions.push(Action::Disconnect(endpoint));
                 self.route.is_disconnected |= is_active;
             }
@@ -352,7 +353,11 @@ impl Selector {
         };
         let mut due_at = endpoints.get_probe_time(route.endpoint, interval);
         if let Some(since) = waiting_since.filter(|_| route.silence.is_none()) {
-            let quiet_until = since.max(route.last_response_at) + self.timing.get_quiet_timeout();
+            let wait = route
+                .last_response_at
+                .saturating_sub(since.max(route.resolved_at));
+            let quiet_until =
+                since.max(route.last_response_at) + self.timing.get_quiet_timeout(wait);
             due_at = (route.seal_times.iter().copied()).fold(due_at.min(quiet_until), Time::min);
         }
         endpoints.request_status_at(route.endpoint, due_at, outbox);
@@ -510,7 +515,9 @@ impl Selector {
                 } else {
                     self.move_backoff.ends_at
                 };
-                let offer = (now.max(backoff_until) + delay, candidate);
+                // A slow standby shows that the delay is not the active validator's alone.
+                let pause = endpoints.states[candidate].overload_pause * (!is_failed).into();
+                let offer = (now.max(backoff_until) + delay + pause, candidate);
                 search.replacement = Some(search.replacement.map_or(offer, |best| best.min(offer)));
             }
             if let Some((due_at, replacement)) = search.replacement
@@ -522,8 +529,8 @@ impl Selector {
         None
     }
 
-    fn fail_over(&mut self, now: Time, kind: FailureKind, replacement: EndpointIndex) {
-        let previous = self.route.endpoint;
+    fn fail_over(&mut self, kind: FailureKind, replacement: EndpointIndex, outbox: &mut Outbox) {
+        let (now, previous) = (outbox.now, self.route.endpoint);
         if kind == FailureKind::Stalled {
             // If the whole network has become slow, a longer timeout keeps the client from moving again.
             let search_time = now - self.route.searches[&kind].started_at;
@@ -533,13 +540,13 @@ impl Selector {
         if kind == FailureKind::Lagging {
             self.record_fault(now);
             // If the bank's own load causes the lag, the next validator falls behind too.
-            self.move_backoff.start_delay(now);
+            self.move_backoff.start_jittered_delay(outbox);
         }
         if !self.route.is_failed {
             self.endpoints.avoid_endpoint(now, previous);
             self.move_count += 1;
             if self.move_count + 1 >= self.endpoints.states.len().max(3) {
-                self.move_backoff.start_delay(now);
+                self.move_backoff.start_jittered_delay(outbox);
             }
         }
         self.endpoints.states[replacement].response_time = Some(COLD_RESPONSE_TIME);

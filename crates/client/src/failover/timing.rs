@@ -23,6 +23,26 @@ pub(crate) const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The delay after a failed request or an `overloaded` answer.
 pub(crate) const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(25), Duration::from_millis(500));
+/// How long a connection whose bytes are acknowledged may deliver no response after a timeout, by the number
+/// of connections since the last response. It exceeds a validator's own timeout for a handshake.
+pub(crate) const SILENCE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(12), MAX_REQUEST_TIMEOUT);
+/// TCP's retransmission timer reaches this interval after about a second without an acknowledgement.
+pub(crate) const BROKEN_RETRANSMISSION_BACKOFF: Duration = Duration::from_millis(800);
+/// The delay before a new connection, from the second consecutive one that failed before `STABLE_CONNECTION_AGE`.
+pub(crate) const RECONNECT_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
+pub(crate) const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(30);
+/// The limit of that delay if the connection failed at once.
+pub(crate) const MIN_RECONNECT_LIMIT: Duration = Duration::from_millis(500);
+/// The time between checks whether the connection of an overdue probe is broken.
+pub(super) const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A transfer of this age is resent together with others, whichever requests they were in.
+pub(super) const MERGE_AGE: Duration = Duration::from_millis(1500);
+/// A validator at which probes wait longer than this counts as slow.
+const MAX_HEALTHY_QUEUEING_DELAY: Duration = Duration::from_millis(100);
+/// The limit of a slow validator's pause, and of the gap between small requests.
+const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The pause of the expired transfers after such an answer for one of them. Their proofs are rare and not urgent.
 pub(super) const EXPIRED_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
@@ -41,14 +61,14 @@ pub(super) const RETURN_BACKOFF: Backoff =
 /// The time between moves after silence, once every endpoint has been tried without a timely result.
 pub(super) const MOVE_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(4), Duration::from_secs(32));
-/// How long a large bank's moves defer their resends, after one that proved needless.
+/// How long moves defer their resends, after one that proved needless.
 pub(super) const RESEND_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(8), Duration::from_secs(64));
 /// How long a large bank's open transfers stay with a validator that probably still works.
 pub(super) const DEFERRED_RESEND_DELAY: Duration = Duration::from_secs(2);
 /// How long they stay with a silent one, whose machine may only have paused.
 pub(super) const PAUSE_RESEND_DELAY: Duration = Duration::from_millis(250);
-/// The same during `RESEND_BACKOFF`. A real failure then still delays no transfer by 2 s.
+/// The same for any bank during `RESEND_BACKOFF`. A real failure then still delays no transfer by 2 s.
 pub(super) const REPEATED_PAUSE_RESEND_DELAY: Duration = Duration::from_millis(600);
 /// `MOVE_BACKOFF` is reset after this long without a late transfer or a move.
 pub(super) const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
@@ -136,6 +156,12 @@ pub(super) fn estimate_response_time(previous: Duration, sample: Duration) -> Du
         .min(COLD_RESPONSE_TIME)
 }
 
+/// Returns how long a validator gets no optional work after a response, if probes wait there for `queueing_delay`.
+/// The pause grows with the delay, so the load of all banks together falls as the validator slows down.
+pub(super) fn get_overload_pause(queueing_delay: Duration) -> Duration {
+    (4 * queueing_delay.saturating_sub(MAX_HEALTHY_QUEUEING_DELAY)).min(MAX_PAUSE)
+}
+
 /// Returns what to add to the timeouts of a link on which a probe took `response_time`. A request
 /// that has to connect first takes up to four round trips.
 pub(super) fn get_link_delay(response_time: Duration) -> Duration {
@@ -190,9 +216,10 @@ impl Timing {
         2 * self.get_late_threshold()
     }
 
-    /// Returns how long a validator with open transfers may send nothing before it is probed.
-    pub fn get_quiet_timeout(self) -> Duration {
-        self.slot_interval * 3 / 2
+    /// Returns how long a validator with open transfers may send nothing before it is probed, after
+    /// it has resolved none for `wait`.
+    pub fn get_quiet_timeout(self, wait: Duration) -> Duration {
+        (self.slot_interval * 3 / 2).max((wait / 4).min(RECOVERY_PROBE_INTERVAL))
     }
 
     /// Returns how long transfers may wait without any result, given the usual `latency`.
@@ -242,6 +269,14 @@ impl Timing {
     pub fn get_stall_slot_count(self, backlog_time: Duration, open_bytes: usize) -> u64 {
         let delay = backlog_time.min(MAX_STALL_TIMEOUT + self.get_queueing_delay(open_bytes));
         STALL_SLOT_COUNT + delay.div_duration_f64(self.slot_interval) as u64
+    }
+
+    /// Returns the minimum gap between small requests while an open one has waited for `wait`, at a validator
+    /// with `overload_pause`. It doubles with each request, since each holds that validator's memory until its answer.
+    pub fn get_request_gap(self, wait: Duration, overload_pause: Duration) -> Duration {
+        (wait.saturating_sub(self.get_saturated_latency()))
+            .max(overload_pause / 2)
+            .min(MAX_PAUSE)
     }
 
     /// Returns the minimum gap between requests that no seal schedule times. It grows with

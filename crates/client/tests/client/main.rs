@@ -2,6 +2,7 @@
 
 mod bundles;
 mod configurations;
+mod connections;
 mod expiries;
 mod external_keys;
 mod failover;

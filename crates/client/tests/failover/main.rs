@@ -6,6 +6,7 @@ mod lag;
 mod network;
 mod overload;
 mod resends;
+mod shared_validators;
 mod silence;
 mod slow_links;
 mod warm_up;

@@ -92,6 +92,8 @@ pub struct Network {
     pub submissions: Vec<(u64, EndpointIndex, Vec<TransferId>)>,
     pub one_way_ms: Vec<u64>,
     pub disconnect_counts: Vec<usize>,
+    /// The endpoints whose connection acknowledges no packet.
+    broken_connections: BTreeSet<EndpointIndex>,
     /// The endpoint and the size of each.
     pub paddings: Vec<(EndpointIndex, usize)>,
     /// The capacity that the bank's connections share. Each sends its requests in order.
@@ -144,6 +146,7 @@ impl Network {
                 .map(|region| if region == 'a' { 1 } else { 35 })
                 .collect(),
             disconnect_counts: vec![0; regions.len()],
+            broken_connections: BTreeSet::new(),
             paddings: Vec::new(),
             uplink_bytes_per_ms: None,
             submission_times_ms: BTreeMap::new(),
@@ -201,18 +204,15 @@ impl Network {
         self.unsealed.fill(BTreeSet::new());
     }
 
-    /// Loses the open submit requests, as a broken connection does: no validator gets or answers them.
+    /// Breaks every connection: no validator gets or answers the open requests.
     pub fn drop_open_submissions(&mut self) {
         self.unsealed.fill(BTreeSet::new());
-        for open in self.requests.values_mut() {
-            if matches!(open.request, Request::Submit(_)) {
-                open.response = Some((u64::MAX, Err(Failure::Unavailable)));
-            }
-        }
+        (0..self.behaviors.len()).for_each(|endpoint| self.drop_open_requests(endpoint));
     }
 
     /// Loses the open requests to `endpoint`, as a connection does whose packets a firewall drops.
     pub fn drop_open_requests(&mut self, endpoint: EndpointIndex) {
+        self.broken_connections.insert(endpoint);
         for open in (self.requests.values_mut()).filter(|open| open.endpoint == endpoint) {
             open.response = Some((u64::MAX, Err(Failure::Unavailable)));
         }
@@ -419,6 +419,8 @@ impl Network {
 
     fn perform_actions(&mut self) {
         let now = Time::from_millis(self.now_ms);
+        let is_broken = |endpoint, _| self.broken_connections.contains(&endpoint);
+        self.failover.check_connections(now, is_broken);
         for action in self.failover.poll_actions(now) {
             match action {
                 Action::Send {
@@ -465,7 +467,10 @@ impl Network {
                     );
                 }
                 Action::Cancel(id) => drop(self.requests.remove(&id).expect("it is open")),
-                Action::Disconnect(endpoint) => self.disconnect_counts[endpoint] += 1,
+                Action::Disconnect(endpoint) => {
+                    self.disconnect_counts[endpoint] += 1;
+                    self.broken_connections.remove(&endpoint);
+                }
                 Action::SendPadding(endpoint, byte_count) => {
                     self.paddings.push((endpoint, byte_count))
                 }

@@ -280,7 +280,6 @@ fn a_validator_that_finalizes_one_transfer_of_each_request_is_left() {
 
 /// KB680 and KB682. Each new connection costs validators that are already slow a handshake.
 #[test]
-#[should_panic = "working connections were replaced"]
 fn connections_are_kept_while_all_validators_answer_slowly() {
     let mut network = Network::start("aaa", 250);
     network.one_way_ms.fill(1200);

@@ -90,7 +90,7 @@ impl Selector {
         let standby = standbys
             .find(is_larger)
             .filter(|_| outbox.poll_timer(due_at))?;
-        self.move_backoff.start_delay(now);
+        self.move_backoff.start_jittered_delay(outbox);
         Some(standby)
     }
 }

@@ -22,10 +22,10 @@ impl Selector {
         kind: FailureKind,
         open_bytes: usize,
     ) -> Duration {
+        let is_damped = !self.route.is_failed && now < self.resend_backoff.ends_at;
         if self.route.is_failed || open_bytes < MIN_DEFERRED_BYTES {
-            return Duration::ZERO;
+            return REPEATED_PAUSE_RESEND_DELAY * is_damped.into();
         }
-        let is_damped = now < self.resend_backoff.ends_at;
         let is_working = match kind {
             FailureKind::Unresponsive if is_damped => return REPEATED_PAUSE_RESEND_DELAY,
             FailureKind::Unresponsive if open_bytes >= MIN_PAUSE_BYTES => {
