@@ -101,6 +101,11 @@ def read_usage(path: Path, from_s: int, to_s: int) -> dict[str, float]:
         "disk busy %": increase["disk_busy_ms"] / 10 / seconds,
         "written MB/s": increase["written_bytes"] * 1e-6 / seconds,
         "read MB/s": increase["read_bytes"] * 1e-6 / seconds,
+        "new connections/s": increase["opened_connections"] / seconds,
+        "most connections": max(
+            float(row[header.index("open_connections")])
+            for row in [first, *rows[from_s:to_s], last]
+        ),
     }
 
 
@@ -154,22 +159,29 @@ def main() -> None:
         help="copies of the machines' output directories",
     )
     parser.add_argument("--warmup", type=int, required=True, help="the run's, in s")
+    parser.add_argument(
+        "--interval",
+        type=int,
+        nargs=2,
+        metavar=("FROM", "TO"),
+        help="only these seconds after the warm-up",
+    )
     parser.add_argument("--slots", action="store_true", help="also print each slot")
     arguments = parser.parse_args()
     files = find_runs(arguments.directories).get(arguments.report.stem)
     if not files:
         parser.error(f"the directories contain no run {arguments.report.stem!r}")
     report = json.loads(arguments.report.read_text())
-    duration_s = round(report["duration_s"])
+    from_s, to_s = arguments.interval or (0, round(report["duration_s"]))
     block_bytes = {
         slot["slot"]: slot["byte_size"]
         for slot in report["slot_series"]
-        if 0 <= slot["proposed_s"] < duration_s
+        if from_s <= slot["proposed_s"] < to_s
     }
     traces = read_traces(files)
     slots = [traces[slot] for slot in block_bytes if slot in traces]
     usage = {
-        path.stem: read_usage(path, arguments.warmup, arguments.warmup + duration_s)
+        path.stem: read_usage(path, arguments.warmup + from_s, arguments.warmup + to_s)
         for path in list_files(files, ".usage")
     }
     print_phases(slots)

@@ -13,7 +13,7 @@ readonly MAX_BANK_SETUP_MS=10000
 # The least time before the load in which a machine can still join a run.
 readonly MIN_SETUP_MS=1000
 readonly STOP_TIMEOUT_MS=1000
-readonly USAGE_COLUMNS='time_ms busy_ticks idle_ticks steal_ticks sent_bytes retransmitted_segments disk_busy_ms read_bytes written_bytes'
+readonly USAGE_COLUMNS='time_ms busy_ticks idle_ticks steal_ticks sent_bytes retransmitted_segments disk_busy_ms read_bytes written_bytes opened_connections open_connections'
 
 fail() {
   echo "run-schedule.sh: $*" >&2
@@ -134,7 +134,7 @@ scrape_metrics() {
     "${url%/}/metrics" | grep -v '^#' || true
 }
 
-# Prints the machine's cumulative counters each second from the load's start, with the columns of `USAGE_COLUMNS`.
+# Prints the machine's cumulative counters and its open TCP connections each second from the load's start, with the columns of `USAGE_COLUMNS`.
 # The sent bytes are those of the busiest interface, so that a tunnel is not counted twice.
 sample_machine() {
   local time_ms
@@ -145,8 +145,8 @@ sample_machine() {
       $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; idle = $5 + $6; steal = $9 }
       FILENAME ~ /diskstats/ && $3 ~ /^([sv]d[a-z]+|nvme[0-9]+n[0-9]+)$/ { read += $6 * 512; written += $10 * 512; if ($13 > disk) disk = $13 }
       FILENAME ~ /net.dev/ && $1 ~ /:$/ && $1 != "lo:" && $10 > sent { sent = $10 }
-      $1 == "Tcp:" && $2 ~ /^[0-9]/ { retransmitted = $13 }
-      END { printf "%s %d %d %d %.0f %d %d %.0f %.0f\n", time_ms, busy, idle, steal, sent, retransmitted, disk, read, written }
+      $1 == "Tcp:" && $2 ~ /^[0-9]/ { opened = $6 + $7; open = $10; retransmitted = $13 }
+      END { printf "%s %d %d %d %.0f %d %d %.0f %.0f %d %d\n", time_ms, busy, idle, steal, sent, retransmitted, disk, read, written, opened, open }
     ' /proc/stat /proc/diskstats /proc/net/dev /proc/net/snmp
   done
 }

@@ -89,6 +89,8 @@ pub struct LoadFigures {
     pub latest_result_after_deadline_ms: Option<f64>,
     /// p99 of the banks of `shared_home`.
     pub shared_home_p99_ms: Option<f64>,
+    /// `latency_windows` of those banks.
+    pub shared_home_windows: Option<Vec<SeriesPoint>>,
     /// With `follow_statements`, the latency until the creditor's verified statement lists a transfer.
     pub creditor_latency: Option<Percentiles>,
     /// Counts of the banks' probes, resends, lookups and conflicts.
@@ -212,6 +214,11 @@ impl LoadFigures {
         let bulk = LatencyTable::build_table(history, |bank| plan.workload.is_bulk_bank(bank));
         let banks = history.shards.iter().flat_map(|shard| &shard.plan.banks);
         let regular_banks = banks.filter(|&&bank| !plan.workload.is_bulk_bank(bank));
+        let shared_home = plan.workload.shared_home.map(|_| {
+            LatencyTable::build_table(history, |bank| {
+                plan.workload.find_shared_home(bank).is_some()
+            })
+        });
         let rates = plan.workload.list_bank_rates();
         let rate: f64 = regular_banks.map(|&bank| rates[bank as usize]).sum();
         let completion_count =
@@ -230,12 +237,9 @@ impl LoadFigures {
             limit_exceeded_transfers: latencies.limit_exceeded_count,
             latest_result_after_deadline_ms: (plan.workload.validity_ms)
                 .map(|validity_ms| latencies.max_result_latency_ms - validity_ms as f64),
-            shared_home_p99_ms: plan.workload.shared_home.map(|_| {
-                let table = LatencyTable::build_table(history, |bank| {
-                    plan.workload.find_shared_home(bank).is_some()
-                });
-                table.compute_percentiles(measured_ms.clone()).p99_ms
-            }),
+            shared_home_p99_ms: (shared_home.as_ref())
+                .map(|table| table.compute_percentiles(measured_ms.clone()).p99_ms),
+            shared_home_windows: shared_home.map(|table| build_series(plan, &table, WINDOW_MS)),
             creditor_latency: plan.workload.follow_statements.then(|| {
                 let credits = Completion::group_by_bank(&history.credits);
                 LatencyTable::from_completions(history, credits, |bank| {

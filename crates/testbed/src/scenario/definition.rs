@@ -30,6 +30,8 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "peak-burst",
     "peak-uneven",
     "peak-overload",
+    "peak-shared-overload",
+    "peak-halt",
     "peak-region-outage",
     "peak-deadlines",
     "ceiling",

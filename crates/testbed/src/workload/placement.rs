@@ -48,10 +48,13 @@ impl<'a> BankPlacement<'a> {
     /// region by distance. The last is chosen so that no set in `fault_sets` contains all of them.
     pub fn list_known_validators(&self, bank: u32, fault_sets: &[BTreeSet<usize>]) -> Vec<usize> {
         let (home, own_region) = (self.get_home_validator(bank), self.get_region(bank));
+        let has_same_standbys = self.workload.find_shared_home(bank).is_some()
+            && (self.workload.shared_home).is_some_and(|shared| shared.same_standbys);
+        let rotation = if has_same_standbys { 0 } else { bank as usize };
         let mut ranked = Vec::new();
         for (region, validators) in &self.regions {
             // Half a region away, so that the largest banks do not fail over to each other's homes.
-            let first = bank as usize / self.regions.len() + validators.len() / 2;
+            let first = rotation / self.regions.len() + validators.len() / 2;
             let rotated = validators
                 .iter()
                 .cycle()
@@ -153,6 +156,8 @@ mod tests {
         let shared_home = Some(SharedHome {
             validator: 1,
             banks: 1000,
+            bank_share_percent: None,
+            same_standbys: true,
         });
         let (workload, regions) = (
             Workload {
@@ -169,5 +174,10 @@ mod tests {
                 .count(),
             1100
         );
+        let endpoint_lists: BTreeSet<_> = (0..10_000)
+            .filter(|&bank| workload.find_shared_home(bank).is_some())
+            .map(|bank| placement.list_known_validators(bank, &[]))
+            .collect();
+        assert_eq!(endpoint_lists, [vec![1, 49, 48]].into());
     }
 }

@@ -79,13 +79,19 @@ pub struct Workload {
 }
 
 /// Banks, spread evenly over all sizes, that share one home validator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SharedHome {
     /// The validator's index.
     pub validator: usize,
     /// Number of banks.
     pub banks: u32,
+    /// If set, each of these banks has this percentage of `rate`, and the other banks divide the rest.
+    #[serde(default)]
+    pub bank_share_percent: Option<f64>,
+    /// Whether these banks also list the same further validators.
+    #[serde(default)]
+    pub same_standbys: bool,
 }
 
 impl Default for Workload {
@@ -192,6 +198,19 @@ impl Workload {
                 "{name} is {value}, expected 1 to {max}"
             );
         }
+        if let Some(shared) = self.shared_home
+            && let Some(percent) = shared.bank_share_percent
+        {
+            ensure!(
+                percent > 0.0
+                    && percent * f64::from(shared.banks) < 100.0
+                    && shared.banks < self.banks,
+                "shared_home has bank_share_percent {percent} and {} of {} banks, \
+                 expected a positive share for every bank",
+                shared.banks,
+                self.banks
+            );
+        }
         let TransferSizes { min, mean, max } = self.transfer_bytes;
         ensure!(
             [MIN_TRANSFER_BYTES, min, mean, max, MAX_TRANSFER_BYTES].is_sorted(),
@@ -253,10 +272,20 @@ impl Workload {
 
     /// Returns the transfers per second of each bank, the bulk bank last.
     pub fn list_bank_rates(&self) -> Vec<f64> {
-        let weights = (1..=self.banks).map(|rank| f64::from(rank).powf(-self.zipf_exponent));
-        let total: f64 = weights.clone().sum();
-        weights
-            .map(|weight| self.rate * weight / total)
+        let find_fixed_rate = |bank| {
+            self.find_shared_home(bank)?;
+            Some(self.rate * self.shared_home?.bank_share_percent? / 100.0)
+        };
+        let get_weight = |bank: u32| f64::from(bank + 1).powf(-self.zipf_exponent);
+        let remaining_rate = self.rate - (0..self.banks).filter_map(find_fixed_rate).sum::<f64>();
+        let total_weight: f64 = (0..self.banks)
+            .filter(|&bank| find_fixed_rate(bank).is_none())
+            .map(get_weight)
+            .sum();
+        (0..self.banks)
+            .map(|bank| {
+                find_fixed_rate(bank).unwrap_or(remaining_rate * get_weight(bank) / total_weight)
+            })
             .chain([self.bulk_rate])
             .collect()
     }
@@ -379,6 +408,29 @@ mod tests {
         let total: f64 = workload.list_bank_rates().iter().sum();
         assert!((total - 15_000.0).abs() < 1e-6);
         assert_eq!((workload.list_bank_rates()[0] / 150.0).round(), 26.0);
+    }
+
+    #[test]
+    fn shared_banks_with_a_fixed_share_leave_the_rest_to_the_others() {
+        let mut workload = Workload {
+            rate: 100_000.0,
+            banks: 10_000,
+            shared_home: Some(SharedHome {
+                validator: 0,
+                banks: 1800,
+                bank_share_percent: Some(0.004),
+                same_standbys: false,
+            }),
+            ..Workload::default()
+        };
+        workload.validate_limits().unwrap();
+        let rates = workload.list_bank_rates();
+        assert!((rates.iter().sum::<f64>() - 100_000.0).abs() < 1e-6);
+        assert_eq!(rates.iter().filter(|&&rate| rate == 4.0).count(), 1800);
+
+        workload.shared_home.as_mut().unwrap().bank_share_percent = Some(0.1);
+        let error = workload.validate_limits().unwrap_err().to_string();
+        assert!(error.contains("bank_share_percent 0.1"), "{error}");
     }
 
     #[test]
