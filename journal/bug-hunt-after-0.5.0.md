@@ -42,5 +42,5 @@ One checker flagged 7 transfers around the switch that were `pending` and never 
 ## Failures of one CI run at a load average of 240
 
 - `valid_floods_are_limited_and_stall_nobody` found the chain behind, as in KB96.
-- `reconfiguration_brings_every_change_into_force_under_load` reported P4: the retiring validator had shown slot 38 of its 40. The testbed ends a run without waiting for a retiring validator, which may explain it. With that seed, 16 runs each of 0.5.0 and of the new code passed at a lower load.
+- `reconfiguration_brings_every_change_into_force_under_load` reported P4: the retiring validator had shown slot 38 of its 40. The testbed ended a run without waiting for a retiring validator, which may explain it. It now waits for that validator's last slot, as long as it advances. With that seed, 16 runs each of 0.5.0 and of the new code passed at a lower load.
 - In `a_stalled_key_generation_is_cancelled_and_its_keys_join_later`, one validator ended without a log line or a kernel message. Another process on the shared machine may have killed it; that is not shown.

@@ -65,7 +65,13 @@ impl<'a> Operator<'a> {
     }
 
     /// Records the outcome of every change. One that is not in force at `end_time_ms` has failed.
-    pub async fn run_changes(&self, start_time_ms: u64, end_time_ms: u64, recorder: &Recorder) {
+    /// Returns the first slot of the new validator set, if one has taken over.
+    pub async fn run_changes(
+        &self,
+        start_time_ms: u64,
+        end_time_ms: u64,
+        recorder: &Recorder,
+    ) -> Option<u64> {
         let run_change = async |change: &PlannedChange| {
             let offset_ms = self.scenario.warmup_s * 1000
                 + change.at.resolve_ms(self.scenario.duration_s * 1000);
@@ -88,14 +94,18 @@ impl<'a> Operator<'a> {
                 .context("it was not in force at the end of the run")
                 .flatten())
             .map_err(|error| format!("{error:#}"));
+            let handover_slot =
+                (first_slot.as_ref().ok().copied()).filter(|_| !replacements.is_empty());
             recorder.append_record(Record::Changed(ChangeOutcome {
                 name,
                 submitted_ms,
                 first_slot,
                 replacements,
             }));
+            handover_slot
         };
-        join_all(self.scenario.changes.iter().map(run_change)).await;
+        let handover_slots = join_all(self.scenario.changes.iter().map(run_change)).await;
+        handover_slots.into_iter().flatten().max()
     }
 
     /// Returns the proved first slot of the change.

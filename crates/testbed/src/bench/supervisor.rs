@@ -116,13 +116,14 @@ impl<'a> Supervisor<'a> {
             {
                 let end_time_ms =
                     start_time_ms + scenario.get_drain_end_ms(&scenario.build_fault_schedule()?);
-                operator
+                return Ok(operator
                     .run_changes(start_time_ms, end_time_ms, &self.recorder)
-                    .await;
+                    .await);
             }
-            Ok(())
+            Ok(None)
         };
-        tokio::try_join!(load_end, injector.run_schedule(start_time_ms), run_changes)?;
+        let (_, _, handover_slot) =
+            tokio::try_join!(load_end, injector.run_schedule(start_time_ms), run_changes)?;
         samplers.join_all().await;
 
         injector.remove_faults()?;
@@ -143,12 +144,18 @@ impl<'a> Supervisor<'a> {
                 .values()
                 .any(|retiring| *retiring == api.validator)
             {
+                if let Some(handover_slot) = handover_slot {
+                    audits.spawn(async move {
+                        wait_for_block(tip, |tip| tip.slot + 1 >= handover_slot).await;
+                    });
+                }
                 continue;
             }
             let share = *replacements.get(&api.validator).unwrap_or(&api.validator) as u64;
             let audit = audit.clone();
             audits.spawn(async move {
-                let last_slot = wait_for_block(tip, min_timestamp_ms).await;
+                let last_slot =
+                    wait_for_block(tip, |tip| tip.timestamp_ms >= min_timestamp_ms).await;
                 if let Err(error) = audit.read_segments(&api, share, last_slot).await {
                     audit
                         .recorder
@@ -163,14 +170,14 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-/// Returns the slot of `tip` once it is stamped at or after `min_timestamp_ms`, or has stopped advancing.
-async fn wait_for_block(mut tip: watch::Receiver<Tip>, min_timestamp_ms: u64) -> u64 {
+/// Returns the slot of `tip` once `is_reached` accepts it, or it has stopped advancing.
+async fn wait_for_block(mut tip: watch::Receiver<Tip>, is_reached: impl Fn(Tip) -> bool) -> u64 {
     loop {
-        let Tip { slot, timestamp_ms } = *tip.borrow_and_update();
-        if timestamp_ms >= min_timestamp_ms
+        let current = *tip.borrow_and_update();
+        if is_reached(current)
             || !matches!(timeout(PROGRESS_TIMEOUT, tip.changed()).await, Ok(Ok(())))
         {
-            return slot;
+            return current.slot;
         }
     }
 }
