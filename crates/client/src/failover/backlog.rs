@@ -81,10 +81,12 @@ pub(super) struct Submission {
     pub waiting_since: Time,
     /// The highest proved slot when it was sent. A receipt up to that is of a repeat.
     pub known_slot: Slot,
+    /// The highest slot that the active validator had claimed then. It affects only the order of the queue.
+    pub claimed_slot: Slot,
     /// When its validator last finalized an earlier request.
     progress_at: Time,
     pub byte_count: usize,
-    /// Whether all of its transfers had expired when it was sent.
+    /// Whether all of its transfers have expired.
     is_expired: bool,
     /// The latest deadline of its transfers.
     pub deadline: Time,
@@ -94,6 +96,8 @@ pub(super) struct Backlog {
     timing: Timing,
     /// The highest proved slot.
     pub proved_slot: Slot,
+    /// The finalized slot that the active validator claims.
+    pub claimed_slot: Slot,
     /// The latest `waiting_since` of a request that the active validator has finalized.
     pub finalized_since: Time,
     /// Every unresolved transfer, except those of referred requests.
@@ -107,6 +111,8 @@ pub(super) struct Backlog {
     pub window: Window,
     /// No skipped request is copied before this time.
     next_copy_at: Time,
+    /// Whether the caller has ended a transfer since the last poll.
+    pub has_proved_expiries: bool,
 }
 
 impl Backlog {
@@ -114,6 +120,7 @@ impl Backlog {
         Self {
             timing,
             proved_slot: Slot(0),
+            claimed_slot: Slot(0),
             finalized_since: Time::ZERO,
             entries: TransferMap::default(),
             transfer_count: 0,
@@ -122,6 +129,7 @@ impl Backlog {
             submissions: BTreeMap::new(),
             window: Window::default(),
             next_copy_at: Time::ZERO,
+            has_proved_expiries: false,
         }
     }
 
@@ -244,9 +252,9 @@ impl Backlog {
     }
 
     /// Returns since when the active validator's oldest request waits whose transfers can still take effect.
-    pub fn find_open_since(&self, now: Time) -> Option<Time> {
+    pub fn find_open_since(&self) -> Option<Time> {
         let is_open = |submission: &&Submission| {
-            matches!(submission.role, Role::Active { .. }) && now < submission.deadline
+            matches!(submission.role, Role::Active { .. }) && !submission.is_expired
         };
         let submission = self.submissions.values().find(is_open)?;
         Some(submission.due_at.max(self.finalized_since))
@@ -355,6 +363,7 @@ impl Backlog {
             .find_sendable()
             .expect("flow control permits a request");
         let max_bytes = self.window.get_request_bytes(lane);
+        self.queue.record_request(lane);
         let (mut transfers, mut byte_count) = (Vec::new(), 0);
         while transfers.len() < MAX_REQUEST_TRANSFER_COUNT
             && byte_count < max_bytes
@@ -423,6 +432,7 @@ impl Backlog {
                 due_at,
                 waiting_since,
                 known_slot: self.proved_slot,
+                claimed_slot: self.claimed_slot,
                 progress_at: Time::ZERO,
                 byte_count,
                 is_expired,
@@ -483,6 +493,31 @@ impl Backlog {
             (self.window).remove_request(submission.byte_count, submission.is_expired);
         }
         Some(submission)
+    }
+
+    /// Moves the requests whose deadline has passed to the window of the expired ones, since their proofs
+    /// can take long. Cancels those whose transfers have all ended, which spares the validators those proofs.
+    pub fn expire_requests(&mut self, outbox: &mut Outbox) {
+        for submission in self.submissions.values_mut() {
+            if !submission.is_expired && outbox.poll_timer(submission.deadline) {
+                submission.is_expired = true;
+                if matches!(submission.role, Role::Active { .. }) {
+                    self.window.remove_request(submission.byte_count, false);
+                    self.window.add_request(submission.byte_count, true);
+                }
+            }
+        }
+        if !std::mem::take(&mut self.has_proved_expiries) {
+            return;
+        }
+        let ended = self.submissions.iter().filter(|(_, submission)| {
+            let is_unresolved = |id: &TransferId| self.is_unresolved(submission, *id);
+            submission.is_expired && !submission.transfers.iter().any(is_unresolved)
+        });
+        for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
+            self.close_submission(id);
+            outbox.actions.push(Action::Cancel(id));
+        }
     }
 
     /// Ends the current route. Its requests stay open. `get_resend_time` maps the `waiting_since` of

@@ -14,6 +14,7 @@ use super::message::{
 };
 use super::outbox::Outbox;
 use super::selector::Selector;
+use super::send_queue::Lane;
 use super::send_schedule::SendSchedule;
 use super::timing::{
     EARLY_SEND_INTERVAL, EXPIRED_BACKOFF, MAX_RETRY_AFTER, MAX_STALL_TIMEOUT, POLL_TIMEOUT,
@@ -141,6 +142,7 @@ impl Failover {
 
     /// Ends a transfer whose outcome the caller has proved. Returns `false` if it has ended, or was declined.
     pub fn remove_transfer(&mut self, id: TransferId) -> bool {
+        self.backlog.has_proved_expiries = true;
         self.backlog.remove_transfer(id).is_some()
     }
 
@@ -178,6 +180,11 @@ impl Failover {
         if let Some(endpoint) = endpoint.or_else(|| Some(self.selector.endpoints.find_probe(id)?.0))
         {
             self.selector.record_flow_state(now, endpoint, flow_state);
+            if let Some(progress) = flow_state.progress
+                && endpoint == self.get_active_endpoint()
+            {
+                self.backlog.claimed_slot = progress.finalized_slot;
+            }
         }
     }
 
@@ -298,9 +305,7 @@ impl Failover {
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
         let (mut first_attempt_at, longest_wait) = (None, self.get_longest_wait());
-        let needs_estimate = self.backlog.window.stated_bytes.is_none()
-            && matches!(submission.role, Role::Active { .. });
-        let submitted_at = needs_estimate
+        let submitted_at = matches!(submission.role, Role::Active { .. })
             .then(|| self.backlog.find_submission_time(&submission.transfers))
             .flatten();
         for (index, &id) in submission.transfers.iter().enumerate() {
@@ -341,7 +346,13 @@ impl Failover {
         if has_new_receipt {
             self.backlog.record_progress(now, endpoint, request_id);
         }
-        if let Some(submitted_at) = submitted_at.filter(|_| has_new_receipt) {
+        if let Some((submitted_at, slot)) = submitted_at.zip(receipt_slot) {
+            let is_late_repeat = slot <= submission.known_slot.max(submission.claimed_slot)
+                && submission.due_at > submitted_at + self.timing.get_late_threshold();
+            (self.backlog.queue).record_receipts(submission.transfers[0], is_late_repeat);
+        }
+        let needs_estimate = has_new_receipt && self.backlog.window.stated_bytes.is_none();
+        if let Some(submitted_at) = submitted_at.filter(|_| needs_estimate) {
             let (latency, period) = (
                 now.saturating_sub(submitted_at),
                 self.selector.get_window_period(),
@@ -445,6 +456,7 @@ impl Failover {
             self.outbox.actions.push(Action::Cancel(id));
             self.handle_response(now, id, Err(Failure::Unavailable));
         }
+        self.backlog.expire_requests(&mut self.outbox);
         self.backlog.abandon_transfers(
             self.submit_timeout,
             AbandonReason::Timeout,
@@ -575,8 +587,11 @@ impl Failover {
     /// Returns the time before which no small request follows the open ones. So a validator that is slow, or
     /// whose chain is halted, gets fewer and larger requests, and its first receipts end the wait.
     fn get_gap_end(&self) -> Time {
-        let open_since = (self.backlog.find_open_since(self.outbox.now))
-            .filter(|_| self.backlog.queue.timely_bytes < Self::FULL_REQUEST_BYTES);
+        let open_since = (self.backlog.find_open_since()).filter(|_| {
+            let queue = &self.backlog.queue;
+            queue.timely_bytes < Self::FULL_REQUEST_BYTES
+                && queue.iter_heads().all(|(lane, _)| lane == Lane::Timely)
+        });
         let Some(open_since) = open_since else {
             return Time::ZERO;
         };

@@ -68,7 +68,7 @@ impl Window {
     /// a request of its own size, and requests would only ever get smaller.
     pub fn get_request_bytes(&self, lane: Lane) -> usize {
         let (window_bytes, open_bytes) = match lane {
-            Lane::Timely => (self.get_limit_bytes(), self.open_bytes),
+            Lane::Bypassed | Lane::Timely => (self.get_limit_bytes(), self.open_bytes),
             Lane::Late => (self.get_limit_bytes() / 2, self.open_bytes),
             Lane::Expired => (EXPIRED_WINDOW_BYTES, self.open_expired_bytes),
         };

@@ -178,6 +178,11 @@ impl Network {
         (counters.failover_count, counters.resubmitted_transfer_count)
     }
 
+    pub fn count_open_submissions(&self) -> usize {
+        let is_submission = |open: &&OpenRequest| matches!(open.request, Request::Submit(_));
+        self.requests.values().filter(is_submission).count()
+    }
+
     pub fn submit_transfer(&mut self) -> TransferId {
         let now = Time::from_millis(self.now_ms);
         let id = match self.validity {
@@ -204,10 +209,14 @@ impl Network {
         self.unsealed.fill(BTreeSet::new());
     }
 
-    /// Breaks every connection: no validator gets or answers the open requests.
+    /// Loses the open submit requests: no validator gets or answers them.
     pub fn drop_open_submissions(&mut self) {
         self.unsealed.fill(BTreeSet::new());
-        (0..self.behaviors.len()).for_each(|endpoint| self.drop_open_requests(endpoint));
+        for open in self.requests.values_mut() {
+            if matches!(open.request, Request::Submit(_)) {
+                open.response = Some((u64::MAX, Err(Failure::Unavailable)));
+            }
+        }
     }
 
     /// Loses the open requests to `endpoint`, as a connection does whose packets a firewall drops.

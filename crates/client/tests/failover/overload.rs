@@ -60,7 +60,6 @@ fn failovers_between_saturated_validators_of_release_0_4_resubmit_a_bounded_shar
 
 /// KB413. The bank's own resends have paid the client's backlog, whose receipts now use up the window.
 #[test]
-#[should_panic = "a new transfer took"]
 fn a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid() {
     let mut network = Network::start("a", 0);
     network.behaviors[HOME] = Behavior::StatingWindow(40_000);
@@ -100,9 +99,8 @@ fn a_new_transfer_does_not_wait_for_the_proofs_of_a_few_expired_transfers() {
     assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
 }
 
-/// KB470. A request that was sent before its deadline counts against the window until it is answered.
+/// KB470. A request that was sent before its deadline must leave the window then.
 #[test]
-#[should_panic = "a new transfer took"]
 fn a_new_transfer_does_not_wait_for_the_proofs_of_a_window_of_expired_transfers() {
     let latency_ms = measure_latency_after_expiries_ms(1000);
     assert!(latency_ms <= 1000, "a new transfer took {latency_ms} ms");
@@ -172,6 +170,7 @@ fn the_transfers_that_unreachable_validators_got_are_sent_again() {
         network.behaviors.fill(Behavior::Frozen);
         network.run_for(10_000);
         network.drop_open_submissions();
+        (0..3).for_each(|endpoint| network.drop_open_requests(endpoint));
         (network.behaviors[reachable], network.agreement_ms) = (Behavior::Honest, 1600);
         let healed_ms = network.now_ms;
         network.drain_transfers();
@@ -286,4 +285,49 @@ fn connections_are_kept_while_all_validators_answer_slowly() {
     network.run_for(30_000);
     let count: usize = network.disconnect_counts.iter().sum();
     assert_eq!(count, 0, "{count} working connections were replaced");
+}
+
+/// KB470. Each such request would cost the validators an attestation.
+#[test]
+fn the_requests_of_transfers_whose_expiry_the_caller_has_proved_are_cancelled() {
+    let mut network = Network::start("a", 0);
+    (network.is_halted, network.validity) = (true, Some(Duration::from_secs(2)));
+    let ids = [0, 1].map(|_| {
+        network.run_for(500);
+        network.submit_transfer()
+    });
+    network.run_for(4000);
+    for (id, expected_count) in ids.into_iter().zip([1, 0]) {
+        assert!(network.failover.remove_transfer(id));
+        network.run_for(1000);
+        assert_eq!(network.count_open_submissions(), expected_count);
+    }
+}
+
+/// KB413. The new transfers alone exceed the window.
+#[test]
+fn new_transfers_pass_only_a_backlog_that_is_paid_and_do_not_starve_it() {
+    let mut network = Network::start("a", 0);
+    network.behaviors[HOME] = Behavior::StatingWindow(40_000);
+    network.one_way_ms[HOME] = 25;
+    network.submit_transfer();
+    network.drain_transfers();
+    (0..5000).for_each(|_| _ = network.submit_transfer());
+    network.apply_open_transfers();
+    let unpaid = Vec::from_iter((0..3000).map(|_| network.submit_transfer()));
+    network.interval_ms = 1;
+    network.run_for(40_000);
+    assert!(
+        unpaid
+            .iter()
+            .all(|id| network.latencies_ms.contains_key(id))
+    );
+    let sent = (network.submissions.iter()).flat_map(|(.., ids)| ids.iter().copied());
+    let sent = Vec::from_iter(sent);
+    let find_position = |id| sent.iter().position(|sent_id| *sent_id == id).unwrap();
+    let [first, last] = [unpaid[0], unpaid[2999]].map(find_position);
+    assert!(sent[..first].iter().any(|id| *id > unpaid[2999]));
+    // Those of one window pass before the first receipt of an unpaid transfer.
+    let passing_count = last - first + 1 - unpaid.len();
+    assert!(passing_count <= 400, "{passing_count}");
 }
