@@ -54,6 +54,8 @@ pub(super) enum Role {
     Canary { resend_at: Time, queued_at: Time },
     /// Nothing: the active validator, which was the first to get them, still holds them.
     Copy,
+    /// Like `Copy`, for the newest transfer, which replaces a canary once the bank has no new one.
+    LateCanary,
     /// They go to the next validator of the referral.
     Referred(Referral),
     /// Nothing: another request, or the queue, holds them too.
@@ -296,6 +298,16 @@ impl Backlog {
         ids.find(|id| self.queue.is_timely(*id) && self.entries[*id].waiting_since.is_none())
     }
 
+    /// Returns the newest transfer if it was sent, has waited since `max_waiting_since`, and is not the only one.
+    pub fn find_late_canary(&self, max_waiting_since: Time) -> Option<TransferId> {
+        let (id, entry) = self.entries.find_last()?;
+        (entry.waiting_since? <= max_waiting_since && self.has_earlier_transfer(id)).then_some(id)
+    }
+
+    pub fn has_earlier_transfer(&self, id: TransferId) -> bool {
+        (self.entries.get_first()).is_some_and(|(first, _)| first < id)
+    }
+
     /// Sends the queued transfer `id` to `endpoint` alone. The active validator is not responsible for it before `timeout` has passed.
     pub fn send_canary(
         &mut self,
@@ -529,7 +541,7 @@ impl Backlog {
                     let resend_at = get_resend_time(submission.waiting_since);
                     submission.role = Role::Draining { resend_at };
                 }
-                Role::Copy => submission.role = Role::Redundant,
+                Role::Copy | Role::LateCanary => submission.role = Role::Redundant,
                 _ => {}
             }
         }

@@ -403,6 +403,10 @@ impl Failover {
             Role::Copy if receipt_slot > Some(submission.known_slot.next()) => {
                 self.leave_slow_route(endpoint);
             }
+            Role::LateCanary if receipt_slot.is_some() => {
+                let (id, latency) = (submission.transfers[0], now - submission.due_at);
+                self.selector.record_late_canary(now, endpoint, id, latency);
+            }
             Role::Canary { .. } if !unresolved.is_empty() => {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
                 self.backlog
@@ -435,7 +439,7 @@ impl Failover {
             {
                 self.selector.record_needless_resend(now)
             }
-            Role::Canary { .. } | Role::Copy | Role::Redundant => {}
+            Role::Canary { .. } | Role::Copy | Role::LateCanary | Role::Redundant => {}
         }
         resolved
     }
@@ -498,7 +502,7 @@ impl Failover {
                 && (is_window_stated || self.backlog.window.is_backlogged(now))
                 || now < self.get_gap_end();
             while is_held && self.try_send_canary(self.backlog.find_newest_transfer()) {}
-            if !self.poll_route() {
+            if !self.poll_late_canary() && !self.poll_route() {
                 break;
             }
         }
@@ -512,6 +516,37 @@ impl Failover {
                 .copy_skipped_request(margin, rank_standbys, get_pause, &mut self.outbox)
         {}
         std::mem::take(&mut self.outbox.actions)
+    }
+
+    /// Compares the validators after the bank's last transfer was sent. Returns whether it replaced the route.
+    fn poll_late_canary(&mut self) -> bool {
+        let (now, previous) = (self.outbox.now, self.get_active_endpoint());
+        if let Some((endpoint, id)) = self.selector.poll_late_canary(&mut self.outbox)
+            && self.backlog.has_earlier_transfer(id)
+        {
+            self.outbox.counters.failover_count += 1;
+            self.selector.record_fault(now);
+            self.selector.start_route(now, endpoint);
+            self.backlog.clear_progress(previous);
+            self.drain_route(|_| now);
+            self.backlog.resubmit_retries(&mut self.outbox);
+            return true;
+        }
+        if (self.selector).needs_late_canary(now, || self.backlog.get_waiting_since())
+            && let Some(id) = (self.backlog)
+                .find_late_canary(now.saturating_sub(self.timing.get_late_threshold()))
+            && let Some(endpoint) = self.selector.start_late_canary(now)
+        {
+            self.outbox.counters.resubmitted_transfer_count += 1;
+            (self.backlog).send_submission(
+                endpoint,
+                vec![id],
+                Role::LateCanary,
+                now,
+                &mut self.outbox,
+            );
+        }
+        false
     }
 
     /// Returns whether it replaced the route.

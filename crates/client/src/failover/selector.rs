@@ -17,14 +17,14 @@ use delmora_types::Slot;
 
 use super::backoff::Backoff;
 use super::endpoints::Endpoints;
-use super::message::{Action, EndpointIndex, Failure, HOME, Time};
+use super::message::{Action, EndpointIndex, Failure, HOME, Time, TransferId};
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::timing::{
     COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, LAG_GRACE_PERIOD,
-    MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD, MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL,
-    REGION_PENALTY, RESEND_BACKOFF, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
-    get_transmission_time,
+    MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD, MOVE_BACKOFF, PROOF_POLL_TIMEOUT, RECOVERY_PERIOD,
+    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, RESEND_BACKOFF, RETURN_BACKOFF, SEAL_PROBE_DELAY,
+    STALL_SLOT_COUNT, Timing, get_transmission_time,
 };
 use super::warm_up::WarmUp;
 use super::window::Window;
@@ -85,6 +85,9 @@ struct Route {
     last_latency: Duration,
     /// A canary that was faster than the validator's earlier transfers.
     fast_canary: Option<Canary>,
+    /// A late canary that was finalized: its endpoint and transfer, and when the earlier transfers are overdue.
+    late_canary: Option<(EndpointIndex, TransferId, Time)>,
+    next_late_canary_at: Time,
     /// Since when its transfers have been late without interruption.
     slow_since: Option<Time>,
     /// Present while a probe is unanswered since `last_response_at`.
@@ -408,7 +411,13 @@ impl Selector {
             route.baseline = (active.slot.max(proved_slot), active.slot_at);
         }
         // The baseline is the validator's own claim. An inflated one would make any stall resemble a halt.
-        if active.proof_failed_at > Some(since) {
+        let search = route.searches.get(&FailureKind::Stalled);
+        let is_proof_overdue = route.baseline.0 > proved_slot
+            && active.overload_pause.is_zero()
+            && search.is_some_and(|search| {
+                outbox.poll_timer(search.started_at + PROOF_POLL_TIMEOUT / 2 + active.link_delay)
+            });
+        if is_proof_overdue || active.proof_failed_at > Some(since) {
             route.baseline.0 = route.baseline.0.min(proved_slot);
         }
         // Results come once a slot, so the wait for the next one began a slot before the last.

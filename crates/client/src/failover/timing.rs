@@ -66,6 +66,8 @@ pub(super) const RESEND_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(8), Duration::from_secs(64));
 /// How long a large bank's open transfers stay with a validator that probably still works.
 pub(super) const DEFERRED_RESEND_DELAY: Duration = Duration::from_secs(2);
+/// The same while the chain is on time and no resend has proved needless. A file then takes under 3 s.
+pub(super) const FIRST_DEFERRED_RESEND_DELAY: Duration = Duration::from_millis(1500);
 /// How long they stay with a silent one, whose machine may only have paused.
 pub(super) const PAUSE_RESEND_DELAY: Duration = Duration::from_millis(250);
 /// The same for any bank during `RESEND_BACKOFF`. A real failure then still delays no transfer by 2 s.

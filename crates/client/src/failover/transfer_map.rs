@@ -92,6 +92,17 @@ impl<T> TransferMap<T> {
         Some((id, chunk.values[index].as_ref()?))
     }
 
+    pub fn find_last(&self) -> Option<(TransferId, &T)> {
+        let position = self.chunks.iter().rposition(Option::is_some)?;
+        let chunk = self.chunks[position].as_ref()?;
+        let index = chunk.bitmap.ilog2() as usize;
+        let first_id = (self.first_chunk_index + position as u64) * CHUNK_LENGTH as u64;
+        Some((
+            TransferId(first_id + index as u64),
+            chunk.values[index].as_ref()?,
+        ))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.chunks.is_empty()
     }

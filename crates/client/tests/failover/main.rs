@@ -1,6 +1,7 @@
 //! The failover state machine on a virtual clock.
 
 mod comparison;
+mod faulty_home;
 mod flow_states;
 mod lag;
 mod network;

@@ -196,6 +196,16 @@ impl Network {
         id
     }
 
+    /// Submits `count` transfers before the next poll.
+    pub fn submit_transfers(&mut self, count: usize) {
+        for _ in 0..count {
+            let id =
+                (self.failover).add_transfer(Time::from_millis(self.now_ms), self.transfer_bytes);
+            self.submission_times_ms.insert(id, self.now_ms);
+        }
+        self.perform_actions();
+    }
+
     /// Has the last slot apply every open transfer, as if another client of the bank had submitted them.
     pub fn apply_open_transfers(&mut self) {
         let slot = self.get_finalized_slot();

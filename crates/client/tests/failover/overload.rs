@@ -267,7 +267,6 @@ fn the_estimated_window_costs_under_a_tenth_of_the_throughput() {
 
 /// KB711.
 #[test]
-#[should_panic = "transfers were abandoned"]
 fn a_validator_that_finalizes_one_transfer_of_each_request_is_left() {
     let mut network = Network::start("aaab", 0);
     network.behaviors[HOME] = Behavior::SealingFirstOfRequest;

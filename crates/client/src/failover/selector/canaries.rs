@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Canary, Selector};
-use crate::failover::message::{EndpointIndex, HOME, Time};
+use crate::failover::message::{EndpointIndex, HOME, Time, TransferId};
 use crate::failover::outbox::Outbox;
 use crate::failover::timing::{
     CANARY_PROBE_INTERVAL, MAX_STALL_TIMEOUT, SATURATED_LATENCY_RATIO, estimate_latency,
@@ -120,6 +120,47 @@ impl Selector {
             && (!self.is_backlogged || latency <= self.timing.get_late_threshold())
             && self.is_home_recovered(now)
             && latency <= self.latency + self.timing.slot_interval
+    }
+
+    /// Returns whether the active validator is late, and escapes the stall timeout by a few receipts or by claims.
+    pub fn needs_late_canary(
+        &self,
+        now: Time,
+        get_waiting_since: impl FnOnce() -> Option<Time>,
+    ) -> bool {
+        let progress_at = self.route.resolved_at.max(self.route.progress_claimed_at);
+        self.route.slow_since.is_some()
+            && self.route.next_late_canary_at <= now
+            && get_waiting_since().is_some_and(|since| since < progress_at)
+            && self.route.late_canary.is_none()
+    }
+
+    /// Like [`Self::start_canary`], for one standby at a time: all would get the same transfer.
+    pub fn start_late_canary(&mut self, now: Time) -> Option<EndpointIndex> {
+        let endpoint = self.start_canary(now)?;
+        self.route.next_late_canary_at = now + self.timing.get_late_threshold();
+        Some(endpoint)
+    }
+
+    /// Records that `endpoint` has answered a copy of the newest transfer `id` with a receipt after `latency`.
+    /// If a slow chain has delayed both, the active validator is about to resolve all earlier transfers.
+    pub fn record_late_canary(
+        &mut self,
+        now: Time,
+        endpoint: EndpointIndex,
+        id: TransferId,
+        latency: Duration,
+    ) {
+        if latency <= self.timing.get_saturated_latency() {
+            let due_at = now + self.timing.get_equivalent_latency(latency) - latency;
+            (self.route.late_canary).get_or_insert((endpoint, id, due_at));
+        }
+    }
+
+    /// Returns the endpoint and the transfer of that canary once the earlier transfers are overdue.
+    pub fn poll_late_canary(&mut self, outbox: &mut Outbox) -> Option<(EndpointIndex, TransferId)> {
+        let canary = (self.route.late_canary).take_if(|(.., due_at)| outbox.poll_timer(*due_at));
+        canary.map(|(endpoint, id, _)| (endpoint, id))
     }
 
     /// Records that the newest transfer that the active validator has finalized is of `queued_at`.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::{FailureKind, Selector};
 use crate::failover::message::{EndpointIndex, Time};
 use crate::failover::timing::{
-    DEFERRED_RESEND_DELAY, PAUSE_RESEND_DELAY, REPEATED_PAUSE_RESEND_DELAY,
+    DEFERRED_RESEND_DELAY, FIRST_DEFERRED_RESEND_DELAY, PAUSE_RESEND_DELAY,
+    REPEATED_PAUSE_RESEND_DELAY,
 };
 
 /// With fewer open bytes, a resend adds little load.
@@ -40,7 +41,11 @@ impl Selector {
                     && (is_damped || self.is_chain_late(now))
             }
         };
-        DEFERRED_RESEND_DELAY * is_working.into()
+        let delay = match is_damped || self.is_chain_late(now) {
+            true => DEFERRED_RESEND_DELAY,
+            false => FIRST_DEFERRED_RESEND_DELAY,
+        };
+        delay * is_working.into()
     }
 
     /// Returns whether `holder` has not failed, and the active validator is late too. A resend then gains
