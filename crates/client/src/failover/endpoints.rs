@@ -12,8 +12,9 @@ use super::ranking::Ranking;
 use super::timing::{
     CANARY_BACKOFF, COLD_RESPONSE_TIME, CONNECTION_CHECK_INTERVAL, FAILURE_PENALTY, FAULT_WEIGHT,
     IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT,
-    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE,
-    estimate_response_time, get_link_delay, get_overload_pause,
+    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
+    ROUND_TRIP_GROWTH_DIVISOR, SLOT_TOLERANCE, estimate_response_time, get_link_delay,
+    get_overload_pause,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -62,9 +63,9 @@ pub(super) struct EndpointState {
     is_parked: bool,
     /// Whether the caller has found the connection of an overdue probe broken.
     is_broken: bool,
-    /// The response times of the last two status requests, and the shortest so far.
+    /// The response times of the last two status requests, and the shortest recent one with the time of its last update.
     probe_times: [Duration; 2],
-    min_probe_time: Duration,
+    min_probe_time: (Duration, Time),
     /// How long it is spared optional work, with jitter; zero unless it is slow. See [`get_overload_pause`].
     pub overload_pause: Duration,
     /// It gets no probe before this time.
@@ -101,10 +102,12 @@ impl EndpointState {
         own_delay: Duration,
         outbox: &mut Outbox,
     ) {
-        self.min_probe_time = self.min_probe_time.min(probe_time);
+        let (min_time, updated_at) = self.min_probe_time;
+        let growth = (outbox.now - updated_at) / ROUND_TRIP_GROWTH_DIVISOR;
+        let min_time = min_time.saturating_add(growth).min(probe_time);
+        self.min_probe_time = (min_time, outbox.now);
         self.probe_times = [probe_time, self.probe_times[0]];
-        let delay =
-            (probe_time.min(self.probe_times[1])).saturating_sub(self.min_probe_time + own_delay);
+        let delay = (probe_time.min(self.probe_times[1])).saturating_sub(min_time + own_delay);
         self.overload_pause = outbox.apply_jitter(get_overload_pause(delay));
         self.paused_until = match self.overload_pause.is_zero() {
             true => Time::ZERO,
@@ -160,7 +163,7 @@ impl Endpoints {
             is_parked: false,
             is_broken: false,
             probe_times: [Duration::ZERO; 2],
-            min_probe_time: Duration::MAX,
+            min_probe_time: (Duration::MAX, Time::ZERO),
             overload_pause: Duration::ZERO,
             paused_until: Time::ZERO,
             padding_bytes: 0,

@@ -41,6 +41,8 @@ pub(super) const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(250
 pub(super) const MERGE_AGE: Duration = Duration::from_millis(1500);
 /// A validator at which probes wait longer than this counts as slow.
 const MAX_HEALTHY_QUEUEING_DELAY: Duration = Duration::from_millis(100);
+/// The estimate of a round trip without queueing grows by this fraction of the time, since routes change.
+pub(super) const ROUND_TRIP_GROWTH_DIVISOR: u32 = 200;
 /// The limit of a slow validator's pause, and of the gap between small requests.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The pause of the expired transfers after such an answer for one of them. Their proofs are rare and not urgent.

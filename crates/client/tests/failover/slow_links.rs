@@ -40,3 +40,21 @@ fn a_batch_on_a_slow_uplink_takes_at_most_twice_its_transmission_time() {
         );
     }
 }
+
+#[test]
+fn a_lasting_rise_of_the_round_trip_ends_up_as_no_sign_of_overload() {
+    let measure_probe_count = |network: &mut Network| {
+        let initial_count = network.failover.get_counters().probe_count;
+        network.run_for(10_000);
+        network.failover.get_counters().probe_count - initial_count
+    };
+    let mut network = Network::start("a", 190);
+    network.one_way_ms.fill(200);
+    let paused_count = measure_probe_count(&mut network);
+    network.run_for(60_000);
+    let later_count = measure_probe_count(&mut network);
+    assert!(
+        later_count > paused_count * 3 / 2,
+        "{paused_count} {later_count}"
+    );
+}

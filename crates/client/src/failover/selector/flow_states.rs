@@ -84,6 +84,7 @@ impl Selector {
             let state = &self.endpoints.states[*standby];
             get_window_bytes(state.window_bytes) >= min_bytes
                 && state.impaired_at.is_none()
+                && state.overload_pause.is_zero()
                 && self.endpoints.get_penalty(now, *standby) == Duration::ZERO
         };
         let mut standbys = self.rank_standbys(Default::default()).into_iter();
