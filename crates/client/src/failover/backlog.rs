@@ -258,8 +258,7 @@ impl Backlog {
         let is_open = |submission: &&Submission| {
             matches!(submission.role, Role::Active { .. }) && !submission.is_expired
         };
-        let submission = self.submissions.values().find(is_open)?;
-        Some(submission.due_at.max(self.finalized_since))
+        Some(self.submissions.values().find(is_open)?.due_at)
     }
 
     /// Returns the endpoints that the oldest transfer was sent to.
@@ -290,6 +289,13 @@ impl Backlog {
     pub fn find_next_new_transfer(&self) -> Option<TransferId> {
         let (lane, id) = self.find_sendable()?;
         (lane == Lane::Timely && self.entries[id].waiting_since.is_none()).then_some(id)
+    }
+
+    /// Returns when the first transfer of the bypassed lane was submitted.
+    pub fn find_bypassed_time(&self) -> Option<Time> {
+        let mut heads = self.queue.iter_heads();
+        let (_, id) = heads.find(|(lane, _)| *lane == Lane::Bypassed)?;
+        Some(self.entries[id].submitted_at)
     }
 
     /// Returns the newest transfer that is timely and was never sent. Refused transfers can precede it for ever.

@@ -11,8 +11,8 @@ use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
     CANARY_BACKOFF, COLD_RESPONSE_TIME, CONNECTION_CHECK_INTERVAL, FAILURE_PENALTY, FAULT_WEIGHT,
-    IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT,
-    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
+    IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, MOVE_PAUSE_ALLOWANCE,
+    PROOF_POLL_TIMEOUT, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
     ROUND_TRIP_GROWTH_DIVISOR, SLOT_TOLERANCE, estimate_response_time, get_link_delay,
     get_overload_pause,
 };
@@ -68,7 +68,7 @@ pub(super) struct EndpointState {
     min_probe_time: (Duration, Time),
     /// How long it is spared optional work, with jitter; zero unless it is slow. See [`get_overload_pause`].
     pub overload_pause: Duration,
-    /// It gets no probe before this time.
+    /// Before this time it gets only the probes that detect a failure or find a replacement.
     paused_until: Time,
     /// The size of its last padding, or 0 if it may have a new connection since, and when that was sent.
     pub padding_bytes: usize,
@@ -261,18 +261,27 @@ impl Endpoints {
             && settled_at < self.states[active].impaired_at
     }
 
-    /// Requests the status of `endpoint` at `due_at`, unless such a request is open. Returns whether it did.
+    /// Like [`Self::request_urgent_status_at`], after the pause of a slow validator.
     pub fn request_status_at(
         &mut self,
         endpoint: EndpointIndex,
         due_at: Time,
         outbox: &mut Outbox,
-    ) -> bool {
-        let is_sent = self.send_probe(endpoint, Request::Status, due_at, outbox);
-        if is_sent {
+    ) {
+        let due_at = due_at.max(self.states[endpoint].paused_until);
+        self.request_urgent_status_at(endpoint, due_at, outbox);
+    }
+
+    /// Requests the status of `endpoint` at `due_at`, unless such a request is open.
+    pub fn request_urgent_status_at(
+        &mut self,
+        endpoint: EndpointIndex,
+        due_at: Time,
+        outbox: &mut Outbox,
+    ) {
+        if self.send_probe(endpoint, Request::Status, due_at, outbox) {
             self.states[endpoint].probed_at = Some(outbox.now);
         }
-        is_sent
     }
 
     /// Returns when the next status request is due if they are `interval` apart.
@@ -288,7 +297,10 @@ impl Endpoints {
 
     /// Keeps a request for a proof of `slot` open at `endpoint`.
     pub fn request_proof(&mut self, endpoint: EndpointIndex, slot: Slot, outbox: &mut Outbox) {
-        self.send_probe(endpoint, Request::Proof(slot), Time::ZERO, outbox);
+        let due_at = self.states[endpoint]
+            .paused_until
+            .saturating_sub(MOVE_PAUSE_ALLOWANCE);
+        self.send_probe(endpoint, Request::Proof(slot), due_at, outbox);
     }
 
     fn send_probe(
@@ -300,7 +312,7 @@ impl Endpoints {
     ) -> bool {
         let is_equal = |probe: &Probe| probe.endpoint == endpoint && probe.request == request;
         let state = &self.states[endpoint];
-        let due_at = (due_at.max(state.probe_backoff.ends_at)).max(state.paused_until);
+        let due_at = due_at.max(state.probe_backoff.ends_at);
         let is_open = state.is_parked || self.probes.values().any(is_equal);
         if is_open || !outbox.poll_timer(due_at) {
             return false;

@@ -346,15 +346,17 @@ impl Failover {
         if has_new_receipt {
             self.backlog.record_progress(now, endpoint, request_id);
         }
-        if let Some((submitted_at, slot)) = submitted_at.zip(receipt_slot) {
+        // The client's own resends are repeats too, which says nothing about its queue.
+        if let Some((submitted_at, slot)) = submitted_at.zip(first_attempt_at.and(receipt_slot)) {
             let is_late_repeat = slot <= submission.known_slot.max(submission.claimed_slot)
                 && submission.due_at > submitted_at + self.timing.get_late_threshold();
             (self.backlog.queue).record_receipts(submission.transfers[0], is_late_repeat);
         }
         let needs_estimate = has_new_receipt && self.backlog.window.stated_bytes.is_none();
         if let Some(submitted_at) = submitted_at.filter(|_| needs_estimate) {
+            let bypassed_at = self.backlog.find_bypassed_time();
             let (latency, period) = (
-                now.saturating_sub(submitted_at),
+                now.saturating_sub(bypassed_at.map_or(submitted_at, |time| time.min(submitted_at))),
                 self.selector.get_window_period(),
             );
             let estimate = &mut self.backlog.window.estimate;
@@ -631,6 +633,7 @@ impl Failover {
             return Time::ZERO;
         };
         let pause = self.selector.endpoints.states[self.get_active_endpoint()].overload_pause;
+        let open_since = open_since.max(self.selector.get_resolution_time());
         self.emptied_at
             + (self.timing).get_request_gap(self.emptied_at.saturating_sub(open_since), pause)
     }

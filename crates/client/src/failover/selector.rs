@@ -22,9 +22,9 @@ use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::timing::{
     COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, IMPAIRMENT_SKEW, LAG_GRACE_PERIOD,
-    MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD, MOVE_BACKOFF, PROOF_POLL_TIMEOUT, RECOVERY_PERIOD,
-    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, RESEND_BACKOFF, RETURN_BACKOFF, SEAL_PROBE_DELAY,
-    STALL_SLOT_COUNT, Timing, get_transmission_time,
+    MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD, MOVE_BACKOFF, MOVE_PAUSE_ALLOWANCE, PROOF_POLL_TIMEOUT,
+    RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, RESEND_BACKOFF, RETURN_BACKOFF,
+    SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_transmission_time,
 };
 use super::warm_up::WarmUp;
 use super::window::Window;
@@ -161,6 +161,11 @@ impl Selector {
 
     pub fn get_standbys(&self) -> &[EndpointIndex] {
         &self.standbys
+    }
+
+    /// Returns when the active validator last resolved a transfer.
+    pub fn get_resolution_time(&self) -> Time {
+        self.route.resolved_at
     }
 
     pub fn is_active_failed(&self) -> bool {
@@ -361,7 +366,8 @@ impl Selector {
                 .saturating_sub(since.max(route.resolved_at));
             let quiet_until =
                 since.max(route.last_response_at) + self.timing.get_quiet_timeout(wait);
-            due_at = (route.seal_times.iter().copied()).fold(due_at.min(quiet_until), Time::min);
+            endpoints.request_urgent_status_at(route.endpoint, quiet_until, outbox);
+            due_at = (route.seal_times.iter().copied()).fold(due_at, Time::min);
         }
         endpoints.request_status_at(route.endpoint, due_at, outbox);
         for &standby in &self.standbys {
@@ -488,7 +494,7 @@ impl Selector {
                         let probe_at = search.started_at + IMPAIRMENT_SKEW;
                         let is_unimpaired = endpoints.is_unimpaired_unlike(candidate, active);
                         if state.answered_probe_at < probe_at {
-                            endpoints.request_status_at(candidate, probe_at, outbox);
+                            endpoints.request_urgent_status_at(candidate, probe_at, outbox);
                             continue;
                         } else if !is_unimpaired {
                             search.replacement.take_if(|offer| offer.1 == candidate);
@@ -508,7 +514,7 @@ impl Selector {
                         REGION_PENALTY * shares_cut.into() + endpoints.get_penalty(now, candidate)
                     }
                     _ if state.answered_at <= Some(search.started_at) => {
-                        endpoints.request_status_at(candidate, Time::ZERO, outbox);
+                        endpoints.request_urgent_status_at(candidate, Time::ZERO, outbox);
                         continue;
                     }
                     _ if self.standbys.is_empty() => Duration::ZERO,
@@ -525,7 +531,9 @@ impl Selector {
                     self.move_backoff.ends_at
                 };
                 // A slow standby shows that the delay is not the active validator's alone.
-                let pause = endpoints.states[candidate].overload_pause * (!is_failed).into();
+                let pause = (endpoints.states[candidate].overload_pause)
+                    .saturating_sub(MOVE_PAUSE_ALLOWANCE)
+                    * (!is_failed).into();
                 let offer = (now.max(backoff_until) + delay + pause, candidate);
                 search.replacement = Some(search.replacement.map_or(offer, |best| best.min(offer)));
             }

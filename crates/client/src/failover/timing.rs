@@ -43,6 +43,8 @@ pub(super) const MERGE_AGE: Duration = Duration::from_millis(1500);
 const MAX_HEALTHY_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 /// The estimate of a round trip without queueing grows by this fraction of the time, since routes change.
 pub(super) const ROUND_TRIP_GROWTH_DIVISOR: u32 = 200;
+/// Only the rest of a standby's pause delays a move to it, so a failover among busy validators stays fast.
+pub(super) const MOVE_PAUSE_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The limit of a slow validator's pause, and of the gap between small requests.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The pause of the expired transfers after such an answer for one of them. Their proofs are rare and not urgent.
@@ -275,10 +277,10 @@ impl Timing {
         STALL_SLOT_COUNT + delay.div_duration_f64(self.slot_interval) as u64
     }
 
-    /// Returns the minimum gap between small requests while an open one has waited for `wait`, at a validator
+    /// Returns the minimum gap between small requests while open ones have had no result for `wait`, at a validator
     /// with `overload_pause`. It doubles with each request, since each holds that validator's memory until its answer.
     pub fn get_request_gap(self, wait: Duration, overload_pause: Duration) -> Duration {
-        (wait.saturating_sub(self.get_saturated_latency()))
+        (wait.saturating_sub(8 * self.slot_interval))
             .max(overload_pause / 2)
             .min(MAX_PAUSE)
     }

@@ -129,3 +129,21 @@ fn a_broken_connection_to_a_standby_is_replaced_when_it_is_needed_or_after_64_s(
         );
     }
 }
+
+/// The probes of validators that are busy are rarer, but not those that a failover needs.
+#[test]
+fn a_freeze_among_busy_validators_is_noticed_without_their_pause() {
+    let measure_move_ms = |offset_ms: u64| {
+        let mut network = Network::start("aab", 190);
+        network.one_way_ms.fill(170);
+        network.run_for(3000 + offset_ms);
+        let (active, start_ms) = (network.failover.get_active_endpoint(), network.now_ms);
+        network.behaviors[active] = Behavior::Frozen;
+        while network.failover.get_active_endpoint() == active {
+            network.run_for(1);
+        }
+        network.now_ms - start_ms
+    };
+    let max_ms = (0..1000).step_by(50).map(measure_move_ms).max().unwrap();
+    assert!(max_ms <= 1400, "{max_ms}");
+}

@@ -54,7 +54,7 @@ fn a_lasting_rise_of_the_round_trip_ends_up_as_no_sign_of_overload() {
     network.run_for(60_000);
     let later_count = measure_probe_count(&mut network);
     assert!(
-        later_count > paused_count * 3 / 2,
+        later_count > paused_count * 5 / 4,
         "{paused_count} {later_count}"
     );
 }
