@@ -92,6 +92,8 @@ pub(crate) struct Processor {
     /// Multiplies them again during a [`crate::Fault::SlowCpu`].
     pub slowdown_factor: u64,
     foreground_idle_us: u64,
+    /// When the foreground core has also done its work for the batch lane, which all other work preempts.
+    batch_lane_idle_us: u64,
     foreground_busy_us: u64,
     /// The time of the last [`Self::poll_busy_percent`], and the foreground core's busy time until then.
     load_sample_us: (u64, u64),
@@ -108,6 +110,7 @@ impl Processor {
             cost_factor,
             slowdown_factor: 1,
             foreground_idle_us: 0,
+            batch_lane_idle_us: 0,
             foreground_busy_us: 0,
             load_sample_us: (0, 0),
             background_idle_us: [0; Thread::COUNT],
@@ -128,7 +131,16 @@ impl Processor {
         let charged_us = self.charge_time(cost_us);
         self.foreground_busy_us += charged_us;
         self.foreground_idle_us = self.foreground_idle_us.max(now_us) + charged_us;
+        self.batch_lane_idle_us = self.batch_lane_idle_us.max(now_us) + charged_us;
         self.foreground_idle_us
+    }
+
+    /// The same for a message of the batch lane, if [`crate::Scenario::separates_batch_lane`].
+    pub fn run_batch_lane(&mut self, now_us: u64, cost_us: u64) -> u64 {
+        let charged_us = self.charge_time(cost_us);
+        self.foreground_busy_us += charged_us;
+        self.batch_lane_idle_us = self.batch_lane_idle_us.max(now_us) + charged_us;
+        self.batch_lane_idle_us
     }
 
     /// Once in [`LOAD_INTERVAL_MS`], returns the foreground core's load since the last result.
@@ -137,7 +149,7 @@ impl Processor {
         if now_us < sampled_us + 1_000 * LOAD_INTERVAL_MS {
             return None;
         }
-        let busy_us = self.foreground_busy_us - self.foreground_idle_us.saturating_sub(now_us);
+        let busy_us = self.foreground_busy_us - self.batch_lane_idle_us.saturating_sub(now_us);
         self.load_sample_us = (now_us, busy_us);
         Some(
             (100 * busy_us.saturating_sub(previous_busy_us) / (now_us - sampled_us)).min(100) as u8,

@@ -150,10 +150,10 @@ impl Simulation {
         for arrival in self.take_due_arrivals(node, now.monotonic_ms) {
             match arrival {
                 Arrival::Message(sender, packet) => {
-                    cost_us += cost::get_message_us(
-                        packet.byte_count,
-                        self.nodes[node].processor.add_frame(sender),
-                    );
+                    if !self.scenario.has_own_queue(&packet.message) {
+                        let frame_count = self.nodes[node].processor.add_frame(sender);
+                        cost_us += cost::get_message_us(packet.byte_count, frame_count);
+                    }
                     packets.push((sender, packet));
                 }
                 Arrival::Input(input) => {

@@ -97,7 +97,7 @@ impl Simulation {
 
     fn sample_selector(&mut self) -> Selector {
         let class_count = self.random.random_range(1..=4);
-        let classes = MessageClass::VARIANTS
+        let classes = MessageClass::AGREEMENT_AND_DATA
             .choose_multiple(&mut self.random, class_count)
             .copied()
             .collect();

@@ -130,13 +130,11 @@ impl Simulation {
         if self.scenario.charges_costs {
             let processor = &mut self.nodes[from].processor;
             let cost_us = cost::get_message_us(packet.byte_count, processor.add_frame(recipient));
-            sent_us = uplink
-                .transmit_bytes(
-                    lane,
-                    processor.run_foreground(sent_us, cost_us),
-                    packet.byte_count,
-                )
-                .end;
+            let encoded_us = match self.scenario.has_own_queue(message) {
+                true => processor.run_batch_lane(sent_us, cost_us),
+                false => processor.run_foreground(sent_us, cost_us),
+            };
+            sent_us = (uplink.transmit_bytes(lane, encoded_us, packet.byte_count)).end;
         }
         if let Some(bytes_per_second) = bandwidth {
             *capped_idle_us =
@@ -176,6 +174,12 @@ impl Simulation {
             let (now_ms, lane) = (self.queue.now_ms, packet.message.get_lane() as usize);
             let interval_us =
                 self.network.downlinks[to].transmit_bytes(lane, now_ms * 1_000, packet.byte_count);
+            let mut received_us = interval_us.start;
+            if self.scenario.has_own_queue(&packet.message) {
+                let cost_us = cost::get_message_us(packet.byte_count, 1);
+                let decoded_us = (self.nodes[to].processor).run_batch_lane(now_ms * 1_000, cost_us);
+                received_us = received_us.max(decoded_us);
+            }
             let task = Task::Deliver {
                 from,
                 to,
@@ -184,7 +188,7 @@ impl Simulation {
                 needs_downlink: false,
             };
             self.queue
-                .schedule_after(interval_us.start / 1_000 - now_ms, task);
+                .schedule_after(received_us / 1_000 - now_ms, task);
         } else if self.network.links[from][to].generation == generation {
             let is_oversized = self.nodes[to].process.as_ref().is_some_and(|process| {
                 let limits = process.replica.get_membership().get_message_limits();

@@ -150,6 +150,8 @@ pub struct Scenario {
     pub uses_real_storage: bool,
     /// Each honest validator has two cores and each validator `link_mbit_s`, instead of no limit.
     pub charges_costs: bool,
+    /// The CPU time of batches has its own queue, so proposals and votes overtake them as on a real node.
+    pub separates_batch_lane: bool,
     /// Multiplies every CPU cost but admission, which would saturate only the largest banks' validators.
     pub cpu_cost_factor: u64,
     /// A changing third of the validators measure a full load (L8), although no CPU time is charged.
@@ -248,6 +250,7 @@ impl Scenario {
             shares_verification: validator_count > MAX_SAMPLED_VALIDATOR_COUNT,
             uses_real_storage: true,
             charges_costs: false,
+            separates_batch_lane: false,
             cpu_cost_factor: 1,
             feigns_overloads: false,
             slow_validators: ValidatorSet::default(),
@@ -508,6 +511,11 @@ impl Scenario {
 
     pub fn get_genesis_count(&self) -> usize {
         self.validator_count - self.joining_count
+    }
+
+    /// Returns whether `message` waits in the queue of [`Self::separates_batch_lane`].
+    pub(crate) fn has_own_queue(&self, message: &delmora_core::Message) -> bool {
+        self.separates_batch_lane && message.get_lane() == delmora_core::Lane::Batch
     }
 
     pub fn get_max_faults(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use delmora_core::Message;
-use delmora_core::message::{Route, VoteKind};
+use delmora_core::message::{Liveness, Route, VoteKind};
 use delmora_types::{Slot, View};
 use strum::{EnumCount, VariantArray};
 
@@ -25,9 +25,14 @@ pub enum MessageClass {
     Decision,
     /// Batches, manifests and finalized blocks.
     Data,
+    /// The reports of L8.
+    Health,
 }
 
 impl MessageClass {
+    /// All classes but [`Self::Health`], which is last.
+    pub const AGREEMENT_AND_DATA: &[Self] = Self::VARIANTS.split_last().unwrap().1;
+
     pub(crate) fn classify_message(message: &Message) -> Option<Self> {
         Some(match message {
             Message::Proposal(_) => Self::Proposal,
@@ -50,6 +55,7 @@ impl MessageClass {
             | Message::Batch(_)
             | Message::Manifest(_)
             | Message::SyncReply(_) => Self::Data,
+            Message::Liveness(Liveness::Health(_)) => Self::Health,
             _ => return None,
         })
     }

@@ -58,7 +58,7 @@ pub enum Benchmark {
     Reconfiguration,
 }
 
-/// Which messages of the validators that are cut off are lost.
+/// Which messages of the validators that are cut off do not pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum CutDirection {
     Both,
@@ -159,6 +159,18 @@ pub struct BenchmarkOptions {
     /// Validators that would be cut off freeze instead, with their sockets open.
     #[arg(long, conflicts_with = "cut_direction")]
     pub freeze: bool,
+    /// A cut in one direction drops messages. By default it delivers them when it ends, as TCP does.
+    #[arg(long)]
+    pub drop_messages: bool,
+    /// Validators that `peak-uneven` slows at a time. By default `f`.
+    #[arg(long)]
+    pub slow_count: Option<usize>,
+    /// Batches wait for the CPU in their own queue, so proposals and votes overtake them.
+    #[arg(long)]
+    pub separate_batch_lane: bool,
+    /// Transfers have the size of those of `peak-burst`, each of which stands for 20.
+    #[arg(long)]
+    pub peak_transfers: bool,
     /// Draws leaders evenly from all regions. That needs no warm-up for the ranking to take effect.
     #[arg(long)]
     pub even_leaders: bool,
@@ -189,6 +201,7 @@ impl BenchmarkOptions {
         match self.benchmark {
             Benchmark::LargeTransfers => TransferSizes::LARGE,
             Benchmark::PeakBurst | Benchmark::PeakUneven => TransferSizes::PEAK,
+            _ if self.peak_transfers => TransferSizes::PEAK,
             _ => TransferSizes::REFERENCE,
         }
     }

@@ -78,9 +78,10 @@ fn select_faulty(benchmark: Benchmark, scenario: &Scenario) -> (ValidatorSet, Va
     }
 }
 
-/// Slows `f` validators, spread over the regions, and the next `f` in each of the following periods.
+/// Slows `slow_count` validators, spread over the regions, and the next ones in each of the following periods.
 fn list_slowdowns(options: &BenchmarkOptions, scenario: &Scenario, onset_ms: u64) -> Vec<Outage> {
-    let (count, outage_ms) = (scenario.get_max_faults(), options.outage_s * 1_000);
+    let count = options.slow_count.unwrap_or(scenario.get_max_faults());
+    let outage_ms = options.outage_s * 1_000;
     let create_outage = |round: usize| {
         let start_ms = onset_ms + round as u64 * (outage_ms + SLOWDOWN_GAP_MS);
         let validators = Vec::from_iter(scenario.get_validators().iter());
@@ -107,16 +108,19 @@ fn list_outages(
     others: ValidatorSet,
     onset_ms: u64,
 ) -> Vec<Outage> {
-    let drop_messages = |from, to| Fault::Link {
+    let cut_links = |from, to| Fault::Link {
         from,
         to,
-        effect: LinkEffect::Drop,
+        effect: match options.drop_messages {
+            true => LinkEffect::Drop,
+            false => LinkEffect::Hold,
+        },
     };
     let create_cut = |direction| match direction {
         CutDirection::Both if options.freeze => Fault::Pause(validators),
         CutDirection::Both => Fault::Partition(validators, LinkEffect::Disconnect),
-        CutDirection::Inbound => drop_messages(others, validators),
-        CutDirection::Outbound => drop_messages(validators, others),
+        CutDirection::Inbound => cut_links(others, validators),
+        CutDirection::Outbound => cut_links(validators, others),
     };
     let outage_ms = options.outage_s * 1_000;
     let cut = (create_cut(options.cut_direction), outage_ms);

@@ -19,6 +19,7 @@ impl BenchmarkOptions {
         }
         scenario.cpu_cost_factor = self.cpu_cost_factor;
         scenario.link_mbit_s = self.link_mbit_s;
+        scenario.separates_batch_lane = self.separate_batch_lane;
         scenario.is_traced = self.trace;
         if self.uneven || self.benchmark == Benchmark::Uneven {
             scenario.slow_validators =

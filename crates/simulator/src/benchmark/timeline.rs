@@ -7,13 +7,16 @@ use crate::selector::TrafficClass;
 use crate::{Simulation, Summary};
 
 /// The core's events that indicate congestion, by name.
-const PRINTED_EVENTS: [&str; 8] = [
+const PRINTED_EVENTS: [&str; 11] = [
     "timed_out_by_deadline",
     "message_escalated",
     "batch_missed_target",
     "batch_resent",
     "batch_requested",
+    "block_requested",
     "batch_refused",
+    "batch_relayed_by_standby",
+    "reported_overload",
     "request_refused",
     "transfer_deferred",
 ];

@@ -6,7 +6,6 @@ use delmora_simulator::{
     Verdict,
 };
 use delmora_types::ValidatorIndex;
-use strum::VariantArray;
 
 use crate::support::{Steps, drop_selected, start_default_network, start_network};
 
@@ -122,7 +121,7 @@ fn a_watermark_that_arrives_in_a_halt_survives_a_restart() -> Verdict {
         to: LATE_PEER.into(),
         effect: LinkEffect::Hold,
     })?;
-    let all_classes = Selector::new(MessageClass::VARIANTS);
+    let all_classes = Selector::new(MessageClass::AGREEMENT_AND_DATA);
     simulation.start_fault(drop_selected(
         RESTARTED.into(),
         LATE_PEER.into(),
