@@ -20,6 +20,9 @@ impl Instance {
         }
         if let Some(tally) = self.timeout_tallies.get(&self.view)
             && self.own_timeouts.is_empty()
+            // Faulty validators can time out a whole window, and a voter that is down now may return
+            // before a later slot is active.
+            && self.slot <= context.pipeline.last_active
             && !(context.peers).has_quorum_without(committee, self.slot, tally.iter_senders())
         {
             self.time_out_through(context, outbox, self.view, Event::TimedOutByJoining);

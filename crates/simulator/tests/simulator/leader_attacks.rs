@@ -3,9 +3,12 @@
 
 use clap::Parser;
 use delmora_core::Event;
-use delmora_simulator::{BenchmarkOptions, BenchmarkReport, run_benchmark};
+use delmora_simulator::{
+    BenchmarkOptions, BenchmarkReport, Fault, Misbehavior, Scenario, Verdict, run_benchmark,
+};
+use delmora_types::ValidatorIndex;
 
-use crate::support::create_scenario;
+use crate::support::{create_scenario, start_network};
 
 /// Runs `simulate bench` with `arguments`, and requires that every transfer is finalized.
 fn measure_latency(arguments: &str) -> BenchmarkReport {
@@ -193,4 +196,19 @@ fn a_fallback_storm_clears_without_coin_views() {
         "{report}"
     );
     assert_eq!(report.slot_counts[2], 0, "{report}");
+}
+
+/// KB450. The faulty validator has timed out the leader views of a whole window.
+#[test]
+fn a_short_outage_beside_premature_timeouts_costs_no_window_of_coin_views() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 64;
+    scenario.misbehaviors = vec![(ValidatorIndex(0), Misbehavior::PrematureTimeouts)];
+    let mut simulation = start_network(scenario, 3_000)?;
+    simulation.run_with_fault(Fault::Pause(ValidatorIndex(1).into()), 1_000)?;
+    simulation.run_for(20_000)?;
+    let coin_slot_count = simulation.get_event_count(Event::CertifiedInCoinView) / 3;
+    // The active slots, twice over.
+    assert!(coin_slot_count <= 16, "{coin_slot_count} slots");
+    Ok(())
 }
