@@ -51,7 +51,16 @@ pub enum Event {
     BatchMissedTarget,
     BatchRelayed,
     BatchRelayedByStandby,
+    /// The sum of the next four.
     BatchRefused,
+    /// The pool holds all that it accepts from the origin (D7).
+    BatchRefusedForCredit,
+    /// The target slot is too old or too far ahead.
+    BatchRefusedForTarget,
+    /// The origin is banned or inactive.
+    BatchRefusedForOrigin,
+    /// The batch is already final, superseded or known to be invalid, so no block needs this copy.
+    BatchRefusedAsObsolete,
     BatchInvalid,
     BatchLoggedAgain,
     VerificationStarted,

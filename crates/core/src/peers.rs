@@ -81,6 +81,8 @@ pub(crate) struct Peers {
     resumed_ms: u64,
     /// The validators that report a slow disk.
     slow_disk_count: usize,
+    /// The validators that report an overload.
+    overloaded_count: usize,
     /// See [`Peers::is_overloaded_relay`].
     common_overload_until_ms: u64,
     /// See [`Peers::is_lag_common`].
@@ -109,6 +111,7 @@ impl Peers {
             first_quorum_ms: None,
             resumed_ms: 0,
             slow_disk_count: 0,
+            overloaded_count: 0,
             common_overload_until_ms: 0,
             common_lag_until_ms: 0,
             quorum_finalized: Slot(0),

@@ -82,16 +82,13 @@ impl Peers {
             .then(|| self.quorum_reachable_since_ms.unwrap_or(self.now_ms));
         self.first_quorum_ms = self.first_quorum_ms.or(self.quorum_reachable_since_ms);
 
-        // Peers rightly find a paused process silent, and retract that one round trip after it resumes.
-        let is_unheard = self.get_silence_counted_from_ms() + self.timing.far_round_trip_ms
-            <= self.now_ms
-            && self.count_validators(|peer| self.get_health(peer).is_recipient_silent)
-                > self.committee.get_max_faults();
+        let is_unheard = self.count_validators(|peer| self.is_unheard_by(peer))
+            > self.committee.get_max_faults();
         let (own_health, _) = &mut self.peers[self.own_index].health;
         own_health.is_isolated = self.first_quorum_ms.is_some() && (is_unheard || !has_quorum);
         self.slow_disk_count = self.count_validators(|peer| self.get_health(peer).is_disk_slow);
-        let overloaded_count = self.count_validators(|peer| self.is_overloaded(peer));
-        if 2 * overloaded_count > self.committee.get_validator_count() {
+        self.overloaded_count = self.count_validators(|peer| self.is_overloaded(peer));
+        if 2 * self.overloaded_count > self.committee.get_validator_count() {
             self.common_overload_until_ms = self.now_ms + COMMON_LAG_HOLD_MS;
         }
         let lagging_count = self.count_validators(|peer| self.get_health(peer).is_lagging);
@@ -141,6 +138,14 @@ impl Peers {
         peer == self.own_index || (state.last_message_ms.is_some() && !state.is_silent)
     }
 
+    /// R4, R10: returns whether `peer` reports that it does not hear this validator. A request to it
+    /// would wait in the link's queue, and be answered when the reply is no longer needed.
+    pub fn is_unheard_by(&self, peer: ValidatorIndex) -> bool {
+        // Peers rightly find a paused process silent, and retract that one round trip after it resumes.
+        self.get_health(peer).is_recipient_silent
+            && self.get_silence_counted_from_ms() + self.timing.far_round_trip_ms <= self.now_ms
+    }
+
     /// Returns whether `peer` is heard and does not report that it is isolated. In a halt all report that.
     pub fn is_responsive(&self, peer: ValidatorIndex) -> bool {
         peer == self.own_index
@@ -187,6 +192,11 @@ impl Peers {
     /// flood, and would then relay every batch.
     pub fn is_overloaded_relay(&self, validator: ValidatorIndex) -> bool {
         self.is_overloaded(validator) && self.common_overload_until_ms <= self.now_ms
+    }
+
+    /// D7: returns whether over `f` validators report an overload, so that every quorum has one.
+    pub fn is_quorum_overloaded(&self) -> bool {
+        self.overloaded_count > self.committee.get_max_faults()
     }
 
     /// L8: returns whether `validator` reports an overload or a lag, and at most `f / 2`, rounded up, do.

@@ -5,6 +5,7 @@ mod fetcher;
 mod proof_chain;
 mod rejoin;
 mod reply_delays;
+mod request_window;
 mod send_times;
 mod server;
 mod state_exchange;
@@ -12,9 +13,12 @@ mod status;
 mod sync;
 
 pub(crate) use self::fetcher::Fetcher;
-pub(crate) use self::fetcher::requests::{fetch_certificates, send_due_requests};
+pub(crate) use self::fetcher::requests::{
+    fetch_certificates, get_fetch_start_ms, send_due_requests,
+};
 pub(crate) use self::proof_chain::ProofChain;
 pub(crate) use self::rejoin::{PeerWatermarks, Rejoin, RestoredRejoin};
+pub(crate) use self::request_window::Arrival;
 pub(crate) use self::server::Server;
 pub(crate) use self::state_exchange::StateExchange;
 pub(crate) use self::status::StatusSchedule;

@@ -1,6 +1,6 @@
 //! Validators that are short of CPU time (L8).
 
-use delmora_core::message::{Health, Heartbeat, Liveness, VoteKind};
+use delmora_core::message::{BatchOffer, Health, Heartbeat, Liveness, VoteKind};
 use delmora_core::{Event, Input, Message};
 use delmora_types::api::Impairment;
 use delmora_types::{Manifest, ValidatorIndex};
@@ -52,9 +52,26 @@ fn l8_a_validator_whose_execution_is_late_sends_its_banks_away_unless_peers_lag_
     }
 }
 
+/// Delivers a proposal of 48 batches that `voter` lacks, and returns their offers.
+fn propose_missing_batches(voter: &mut Harness) -> Vec<BatchOffer> {
+    let leader = get_leader(0);
+    voter.stalled_jobs = Some(Vec::new());
+    let offers = Vec::from_iter((0..48).map(|index| build_offer(leader, SLOT, index)));
+    let digests = offers.iter().map(|offer| offer.batch.get_digest());
+    let anchor = NETWORK.genesis.get_network_id();
+    let block = Manifest::new(SLOT, leader, START_MS, anchor, digests.collect()).unwrap();
+    voter.deliver_proposal(0, &block);
+    offers
+}
+
+fn count_requests(voter: &Harness) -> u64 {
+    voter.replica.get_event_count(Event::BatchRequested)
+}
+
+/// KB441, KB682.
 #[test]
-fn r4_an_overloaded_validator_requests_no_batch_while_relays_supply_the_block() {
-    for (busy_percent, defers_requests) in [(50, false), (100, true)] {
+fn r4_batches_that_relays_supply_after_their_requests_shrink_the_window() {
+    for (busy_percent, pushed_count, expected_count) in [(50, 0, 48), (50, 8, 16), (100, 8, 4)] {
         let (mut voter, leader) = (Harness::start_voter(), get_leader(0));
         let heartbeat = Liveness::Heartbeat(Heartbeat {
             interval_ms: 1_000,
@@ -62,19 +79,39 @@ fn r4_an_overloaded_validator_requests_no_batch_while_relays_supply_the_block() 
         });
         voter.deliver_message(leader, Message::Liveness(heartbeat));
         voter.run_replica(Some(Input::LoadMeasured(busy_percent)));
-        voter.stalled_jobs = Some(Vec::new());
-        let offers = Vec::from_iter((0..4).map(|index| build_offer(leader, SLOT, index)));
-        let digests = offers.iter().map(|offer| offer.batch.get_digest());
-        let anchor = NETWORK.genesis.get_network_id();
-        let block = Manifest::new(SLOT, leader, START_MS, anchor, digests.collect()).unwrap();
-        voter.deliver_proposal(0, &block);
-        for offer in offers.into_iter().take(3) {
+        let offers = propose_missing_batches(&mut voter);
+        voter.advance_clock(20);
+        assert_eq!(count_requests(&voter), 48);
+        for offer in offers.into_iter().take(pushed_count) {
             voter.deliver_message(leader, Message::BatchOffer(offer));
-            voter.advance_clock(50);
         }
-        let count_requests = |voter: &Harness| voter.replica.get_event_count(Event::BatchRequested);
-        assert_eq!(count_requests(&voter) == 0, defers_requests);
-        voter.advance_clock(50);
-        assert!(count_requests(&voter) > 0);
+        while count_requests(&voter) == 48 {
+            voter.advance_clock(10);
+        }
+        voter.advance_clock(20);
+        assert_eq!(count_requests(&voter) - 48, expected_count);
     }
+}
+
+/// KB490.
+#[test]
+fn r4_no_request_goes_to_a_peer_that_does_not_hear_this_validator() {
+    let mut voter = start_early_voter();
+    voter.advance_clock(500);
+    let deliver_reports = |voter: &mut Harness, is_recipient_silent| {
+        let health = Health {
+            is_recipient_silent,
+            ..Health::default()
+        };
+        for peer in voter.quorum.0 {
+            voter.deliver_message(peer, Message::Liveness(Liveness::Health(health)));
+        }
+    };
+    propose_missing_batches(&mut voter);
+    deliver_reports(&mut voter, true);
+    voter.advance_clock(300);
+    assert_eq!(count_requests(&voter), 0);
+    deliver_reports(&mut voter, false);
+    voter.advance_clock(300);
+    assert!(count_requests(&voter) >= 48);
 }

@@ -9,6 +9,7 @@ use crate::data::pool::{Content, Need};
 use crate::job::Validity;
 use crate::message::Item;
 use crate::outbox::Outbox;
+use crate::recovery::get_fetch_start_ms;
 use crate::{Event, Record};
 
 impl DataStore {
@@ -140,7 +141,6 @@ impl DataStore {
             committee.get_parameters().max_block_bytes,
             context.get_retention_slot().max(slot),
         );
-        let fetch_from_ms = self.get_fetch_start_ms(context, slot);
         let Some(block) = self
             .blocks
             .slots
@@ -172,12 +172,9 @@ impl DataStore {
                 Content::Invalid(_) => byte_count += max_block_bytes,
                 Content::Missing => {
                     self.pool.add_need(digest, need);
-                    self.fetcher.add_fetch(
-                        slot,
-                        Item::Batch(*digest),
-                        Some(need.quota_owner),
-                        fetch_from_ms,
-                    );
+                    let item = Item::Batch(*digest);
+                    let start_ms = get_fetch_start_ms(context, slot, item);
+                    (self.fetcher).add_fetch(slot, item, Some(need.quota_owner), start_ms);
                 }
             }
         }

@@ -35,8 +35,9 @@ impl Pool {
     /// Retires a batch of the block that is delivered in `slot`.
     pub fn mark_finalized(&mut self, digest: Hash, slot: Slot) {
         let entry = self.entries.entry(digest).or_default();
-        *self.delivered_bytes.entry(slot).or_default() +=
-            entry.content.get_batch().map_or(0, Batch::get_byte_size);
+        let byte_count = entry.content.get_batch().map_or(0, Batch::get_byte_size);
+        *self.delivered_bytes.entry(slot).or_default() += byte_count;
+        self.accounts.overload_limit.record_bytes(byte_count);
         entry.retire_batch(slot);
         entry.remove_fetch_charge(&mut self.fetched_bytes);
     }

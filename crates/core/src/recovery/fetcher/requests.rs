@@ -13,8 +13,30 @@ use crate::message::{Item, MAX_BLOCK_BATCHES};
 use crate::outbox::Outbox;
 use crate::recovery::sync::get_last_distant_slot;
 use crate::timers::Timer;
-use crate::timing;
+use crate::timing::{self, Timing};
 use crate::{Event, Message, Role};
+
+/// Liveness must not depend on the failure detector, so one in this many attempts ignores it.
+const ATTEMPTS_PER_PROBE: u32 = 4;
+
+/// Returns the timing of requests for `item`. The window limits those for batches, so they need no
+/// allowance for a chain that is behind.
+fn get_fetch_timing(context: &Context, item: Item) -> Timing {
+    match item {
+        Item::Batch(_) => context
+            .get_timing_with(0)
+            .raise_allowance(context.batch_queue_ms),
+        Item::Certificate | Item::Manifest(_) => context.get_timing(),
+    }
+}
+
+/// Returns when a missing `item` of `slot` would have left the queues. None is on its way once peers
+/// report the slot as finalized.
+pub(crate) fn get_fetch_start_ms(context: &Context, slot: Slot, item: Item) -> u64 {
+    let may_be_queued = slot > context.peers.get_honest_finalized();
+    context.now.monotonic_ms
+        + u64::from(may_be_queued) * get_fetch_timing(context, item).allowance_ms
+}
 
 /// Asks for the certificates near the tip that `peer`'s status claims.
 pub(crate) fn fetch_certificates(context: &Context, store: &mut DataStore, peer: ValidatorIndex) {
@@ -41,7 +63,7 @@ pub(crate) fn fetch_certificates(context: &Context, store: &mut DataStore, peer:
                 slot,
                 Item::Certificate,
                 Some(peer),
-                store.get_fetch_start_ms(context, slot),
+                get_fetch_start_ms(context, slot, Item::Certificate),
             );
         }
     }
@@ -95,8 +117,10 @@ fn select_remote_peers(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
 /// share a request.
 fn select_peers(context: &Context, seed: &[u8], slot: Slot, attempt: u32) -> Vec<ValidatorIndex> {
     let mut candidates = context.get_all_peers();
-    // Liveness must not depend on the failure detector, so some attempts ignore it.
-    candidates.retain(|peer| attempt % 4 == 3 || context.peers.is_responsive(*peer));
+    let is_probe = attempt % ATTEMPTS_PER_PROBE == ATTEMPTS_PER_PROBE - 1;
+    candidates.retain(|peer| {
+        (is_probe || context.peers.is_responsive(*peer)) && !context.peers.is_unheard_by(*peer)
+    });
     let Hash(random) = Hash::compute(&[seed, &slot.0.to_be_bytes(), &attempt.to_be_bytes()]);
     let offset = usize::from(u16::from_be_bytes([random[0], random[1]]));
     (0..candidates.len().min(2))
@@ -138,106 +162,136 @@ fn advance_first_requests(context: &Context, store: &mut DataStore) {
     }
     let mut fetches = std::mem::take(&mut store.fetcher.fetches);
     for ((slot, item), fetch) in fetches.iter_mut().filter(|(_, fetch)| fetch.attempt == 0) {
-        let start_ms = store.get_fetch_start_ms(context, *slot);
+        let start_ms = get_fetch_start_ms(context, *slot, *item);
         fetch.due_ms = (fetch.due_ms).min(start_ms + timing::get_first_request_delay_ms(*item));
         store.fetcher.next_due_ms = store.fetcher.next_due_ms.min(fetch.due_ms);
     }
     store.fetcher.fetches = fetches;
 }
 
+/// Returns whether anything besides duplicates shows that batches wait in queues.
+fn is_batch_lane_queued(context: &Context, reply_delay_ms: u64) -> bool {
+    reply_delay_ms > timing::MAX_UNQUEUED_REPLY_DELAY_MS
+        || context.batch_queue_ms > 0
+        || context.peers.is_overloaded_relay(context.own_index)
+}
+
+/// Returns the peers for the next attempt of `fetch`, and the longest round trip to them or to the source.
+fn select_recipients(
+    context: &Context,
+    store: &DataStore,
+    (slot, item): (Slot, Item),
+    fetch: &Fetch,
+    is_congested: bool,
+) -> (Vec<ValidatorIndex>, u64) {
+    let (mut peers, is_source_asked) = match fetch.attempt {
+        0 => {
+            let repairer = select_repairer(context, slot, item);
+            let remote_peers = select_remote_peers(context, slot);
+            let peers = Vec::from_iter(repairer.into_iter().chain(remote_peers));
+            (peers, repairer.is_none())
+        }
+        attempt => (
+            select_peers(context, &store.fetcher.seed, slot, attempt),
+            attempt % 2 == 1,
+        ),
+    };
+    // No quorum waits for this validator once the slot is certified.
+    if is_congested || store.blocks.get_certificate(slot).is_some() {
+        peers.truncate(1);
+    }
+    let source = select_source(context, &store.pool, slot, item, fetch);
+    let round_trip_ms = (peers.iter().chain(&source))
+        .map(|peer| context.peers.get_round_trip_ms(*peer))
+        .max();
+    peers.extend(source.filter(|source| is_source_asked && !peers.contains(source)));
+    peers.retain(|peer| !context.peers.is_unheard_by(*peer));
+    (peers, round_trip_ms.unwrap_or(0))
+}
+
+/// Returns the items to request now from each peer, and schedules the next attempts.
+fn take_due_requests(
+    context: &Context,
+    store: &mut DataStore,
+    outbox: &mut Outbox,
+) -> BTreeMap<(ValidatorIndex, Slot), Vec<Item>> {
+    let now_ms = context.now.monotonic_ms;
+    let mut fetches = std::mem::take(&mut store.fetcher.fetches);
+    fetches.retain(|(slot, item), _| is_needed(context, store, *slot, *item));
+    let reply_delay_ms = store.fetcher.reply_delays.get_common_delay_ms(
+        context.committee.iter_validators(),
+        context.committee.get_max_faults(),
+        now_ms,
+    );
+    let is_queued = is_batch_lane_queued(context, reply_delay_ms);
+    // Peers no longer cache the items of earlier slots, and range sync fetches those whole.
+    let near_items = (get_last_distant_slot(context).next(), Item::Certificate)..;
+    let open_count = (fetches.range(near_items.clone()))
+        .filter(|(_, fetch)| fetch.expiry_ms > now_ms)
+        .count();
+    let mut free_count = (store.fetcher.window.get_size(is_queued)).saturating_sub(open_count);
+    let mut due = Vec::from_iter(
+        (fetches.range_mut(near_items.clone())).filter(|(_, fetch)| fetch.due_ms <= now_ms),
+    );
+    // The oldest slot goes first, but batches that no peer supplies must not hold the window.
+    due.sort_by_key(|(_, fetch)| fetch.attempt / 2);
+    let mut requests: BTreeMap<_, Vec<Item>> = BTreeMap::new();
+    let mut is_blocked = false;
+    for (&(slot, item), fetch) in due {
+        let is_batch = matches!(item, Item::Batch(_));
+        if is_batch && free_count == 0 {
+            is_blocked = true;
+            continue;
+        }
+        let is_congested = is_batch && store.fetcher.window.is_congested(is_queued);
+        let (peers, round_trip_ms) =
+            select_recipients(context, store, (slot, item), fetch, is_congested);
+        if peers.is_empty() {
+            // No request was sent, so the backoff must not grow.
+            fetch.attempt = fetch.attempt.wrapping_add(1) % ATTEMPTS_PER_PROBE;
+            fetch.due_ms = now_ms + timing::BLOCKED_REQUEST_RECHECK_MS;
+            continue;
+        }
+        let timing = get_fetch_timing(context, item);
+        fetch.due_ms = now_ms + timing.get_retry_delay_ms(round_trip_ms, fetch.attempt);
+        fetch.attempt = fetch.attempt.wrapping_add(1);
+        if let Item::Batch(digest) = item {
+            let queue_ms = timing::get_congestion_wait_ms(reply_delay_ms);
+            fetch.due_ms += queue_ms;
+            fetch.expiry_ms = now_ms + timing.get_retry_delay_ms(round_trip_ms, 0) + queue_ms;
+            free_count -= 1;
+            store.fetcher.window.record_request(digest, now_ms);
+            for peer in &peers {
+                (store.fetcher.reply_delays).record_request(*peer, digest, now_ms);
+            }
+        }
+        for peer in peers {
+            requests.entry((peer, slot)).or_default().push(item);
+        }
+        outbox.count_event(match item {
+            Item::Certificate => Event::CertificateRequested,
+            Item::Manifest(_) => Event::ManifestRequested,
+            Item::Batch(_) => Event::BatchRequested,
+        });
+    }
+    let due_times_ms = fetches.range(near_items).map(|(_, fetch)| fetch.due_ms);
+    store.fetcher.next_due_ms = (due_times_ms.filter(|due_ms| *due_ms > now_ms))
+        .chain(is_blocked.then_some(now_ms + timing::BLOCKED_REQUEST_RECHECK_MS))
+        .min()
+        .unwrap_or(u64::MAX);
+    (store.fetcher.fetches, store.fetcher.is_blocked) = (fetches, is_blocked);
+    requests
+}
+
 pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
     advance_first_requests(context, store);
-    let now_ms = context.now.monotonic_ms;
-    if store.fetcher.next_due_ms <= now_ms {
-        let mut fetches = std::mem::take(&mut store.fetcher.fetches);
-        fetches.retain(|(slot, item), _| is_needed(context, store, *slot, *item));
-        let timing = store.get_fetch_timing(context);
-        let (reply_delays, pushed_ms) = (&mut store.fetcher.reply_delays, &store.fetcher.pushed_ms);
-        let reply_delay_ms = reply_delays.get_common_delay_ms(
-            context.committee.iter_validators(),
-            context.committee.get_max_faults(),
-            now_ms,
-        );
-        // Peers no longer cache the items of earlier slots, and range sync fetches those whole.
-        let near_items = (get_last_distant_slot(context).next(), Item::Certificate)..;
-        let mut selections = BTreeMap::new();
-        let mut requests: BTreeMap<(ValidatorIndex, Slot), Vec<Item>> = BTreeMap::new();
-        for (&(slot, item), fetch) in fetches
-            .range_mut(near_items.clone())
-            .filter(|(_, fetch)| fetch.due_ms <= now_ms)
-        {
-            // The batch is probably in this validator's own queues, and a reply would only lengthen them.
-            let is_overloaded =
-                matches!(item, Item::Batch(_)) && context.peers.is_overloaded(context.own_index);
-            if is_overloaded
-                && let Some(pushed_ms) = pushed_ms.range(..=slot).map(|(_, time_ms)| *time_ms).max()
-            {
-                fetch.due_ms =
-                    (pushed_ms + timing::PUSH_GAP_MS).min(fetch.added_ms + timing::MAX_DEFERRAL_MS);
-                if fetch.due_ms > now_ms {
-                    continue;
-                }
-            }
-            let (mut peers, is_source_asked) = match fetch.attempt {
-                0 => {
-                    let repairer = select_repairer(context, slot, item);
-                    let peers = repairer
-                        .into_iter()
-                        .chain(select_remote_peers(context, slot));
-                    (peers.collect(), repairer.is_none())
-                }
-                attempt => {
-                    let select = || select_peers(context, &store.fetcher.seed, slot, attempt);
-                    let peers = selections.entry((slot, attempt)).or_insert_with(select);
-                    (peers.clone(), attempt % 2 == 1)
-                }
-            };
-            let is_congested =
-                matches!(item, Item::Batch(_)) && timing::are_replies_congested(reply_delay_ms);
-            // No quorum waits for this validator once the slot is certified.
-            if is_congested || is_overloaded || store.blocks.get_certificate(slot).is_some() {
-                peers.truncate(1);
-            }
-            let source = select_source(context, &store.pool, slot, item, fetch);
-            let round_trip_ms = (peers.iter().chain(&source))
-                .map(|peer| context.peers.get_round_trip_ms(*peer))
-                .max();
-            peers.extend(source.filter(|source| is_source_asked && !peers.contains(source)));
-            fetch.due_ms =
-                now_ms + timing.get_retry_delay_ms(round_trip_ms.unwrap_or(0), fetch.attempt);
-            if let Item::Batch(digest) = item {
-                fetch.due_ms += timing::get_congestion_wait_ms(reply_delay_ms);
-                for peer in &peers {
-                    reply_delays.record_request(*peer, digest, now_ms);
-                }
-            }
-            fetch.attempt = fetch.attempt.wrapping_add(1);
-            peers
-                .into_iter()
-                .for_each(|peer| requests.entry((peer, slot)).or_default().push(item));
-            outbox.count_event(match item {
-                Item::Certificate => Event::CertificateRequested,
-                Item::Manifest(_) => Event::ManifestRequested,
-                Item::Batch(_) => Event::BatchRequested,
-            });
-        }
-        for ((peer, slot), items) in requests {
+    if store.fetcher.next_due_ms <= context.now.monotonic_ms {
+        for ((peer, slot), items) in take_due_requests(context, store, outbox) {
             for items in items.chunks(MAX_BLOCK_BATCHES) {
-                outbox.send_message(
-                    vec![peer],
-                    Message::Request {
-                        slot,
-                        items: items.to_vec(),
-                    },
-                );
+                let items = items.to_vec();
+                outbox.send_message(vec![peer], Message::Request { slot, items });
             }
         }
-        store.fetcher.next_due_ms = fetches
-            .range(near_items)
-            .map(|(_, fetch)| fetch.due_ms)
-            .min()
-            .unwrap_or(u64::MAX);
-        store.fetcher.fetches = fetches;
     }
     if store.fetcher.next_due_ms < u64::MAX {
         outbox

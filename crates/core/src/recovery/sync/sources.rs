@@ -156,7 +156,8 @@ impl Sources {
             let finalized = status.finalized;
             let is_usable = context.peers.is_responsive(peer)
                 || (attempt + 1).is_multiple_of(ATTEMPTS_PER_PROBE);
-            (finalized.max(source.claimed_slot) >= slot).then_some((peer, source, is_usable))
+            (finalized.max(source.claimed_slot) >= slot && !context.peers.is_unheard_by(peer))
+                .then_some((peer, source, is_usable))
         });
         let mut failed_counts = BTreeMap::new();
         for (peer, _) in self

@@ -1,7 +1,7 @@
 //! A backlog or a flood does not grow the core's state.
 
 use delmora_core::{Event, Footprint};
-use delmora_simulator::MessageClass::Data;
+use delmora_simulator::MessageClass::{Data, Health};
 use delmora_simulator::{
     Crash, Fault, LinkEffect, Misbehavior, Scenario, Selector, Simulation, Verdict,
 };
@@ -121,6 +121,7 @@ fn compare_flood_peaks(minute_count: usize, central_leaders: bool) -> Verdict {
 
 /// Every reply is lost, so the peer asks for full blocks again and again. Its backoff keeps it near the
 /// budget, so its link also holds those requests and delivers them in bursts, each of which exceeds it.
+/// The reports that it is not heard are lost too, since they would stop its requests (R4).
 #[test]
 fn peer_over_its_reply_budget_is_refused_and_still_catches_up() -> Verdict {
     const HOLD_MS: u64 = 1_000;
@@ -133,7 +134,7 @@ fn peer_over_its_reply_budget_is_refused_and_still_catches_up() -> Verdict {
     scenario.parameters.max_block_bytes = 130_000;
     let mut simulation = start_network(scenario, 1_000)?;
     let (all, peer) = (simulation.get_all(), ValidatorIndex(0).into());
-    let loss = simulation.start_fault(drop_selected(all, peer, Selector::new(&[Data])))?;
+    let loss = simulation.start_fault(drop_selected(all, peer, Selector::new(&[Data, Health])))?;
     assert!(simulation.count_slots(5_000)? + 4 >= 5_000 / SLOT_MS);
     let hold = Fault::Link {
         from: peer,
