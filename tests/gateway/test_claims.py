@@ -263,11 +263,43 @@ def test_the_uetr_of_a_recognized_resend_pays_no_other_content(shared_network: N
     assert_result(bank.send_each(*forms), [PAID, PAID, "RJCT AM05"], [PAID] * 3)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="KB835: the returns of one payment are paid one after another"
-)
-def test_many_partial_returns_of_one_payment_are_paid_within_the_timeout(network: Network) -> None:
-    url, uetr = network.add_gateway(0, payment_timeout_ms="2000").url, generate_uetr()
-    returns = [write_return(uetr, f"R{number}", "1.00", "20.00") for number in range(20)]
-    statuses = post_message(url, write_message(*returns), "/payments?timeout_ms=60000")
-    assert_result(set(statuses), {PAID}, {PAID, "RJCT AB03"})
+@pytest.mark.parametrize("batch_size", [200, 50, 1])
+def test_many_partial_returns_of_one_payment_are_paid_within_the_timeout(bank: Bank, batch_size: int) -> None:
+    uetr = generate_uetr()
+    ids = wrap_text("OrgnlTxId", uetr[:8])
+    returns = [write_return(uetr, f"{uetr[:8]}-{number}", "1.00", "200.00", ids) for number in range(201)]
+    messages = [write_message(*returns[index : index + batch_size]) for index in range(0, 200, batch_size)]
+    with ThreadPoolExecutor(len(messages)) as executor:
+        statuses = list(executor.map(post_message, itertools.cycle(bank.urls), messages))
+    assert statuses == [[PAID] * batch_size] * len(messages)
+    assert bank.send_each(returns[200], returns[199]) == ["RJCT AM05", PAID]
+    assert bank.list_new_amounts() == [100] * 200
+
+
+def test_a_return_counts_one_that_was_recognized_as_a_resend(bank: Bank) -> None:
+    uetr = generate_uetr()
+    forms = [write_return(original, uetr[:8], "1.00", "1.00") for original in (None, uetr)]
+    assert bank.send_each(*forms, write_return(uetr, "SECOND", "1.00", "1.00")) == [PAID, PAID, "RJCT AM05"]
+    assert bank.list_new_amounts() == [100]
+
+
+def test_two_spellings_that_each_win_one_claim_are_paid_once(tmp_path_factory: pytest.TempPathFactory) -> None:
+    """Without quota the first form wins only its dated claim. It is paused until the second has the permanent one."""
+    with start_network(tmp_path_factory.mktemp("devnet"), "--permanent-id-quota", "0") as network:
+        network.apply_change("--permanent-id-quota", "0=1")
+        settings = {"dated_ids_from": get_date(-1), "payment_timeout_ms": "80000"}
+        first, second = (network.add_gateway(0, **settings) for _ in range(2))
+        uetr = generate_uetr()
+        messages = [write_message(write_return(uetr, return_id, "1.00")) for return_id in ("TX  1", "TX 1")]
+
+        def has_status_text(url: str, message: bytes, text: bytes) -> bool:
+            return text in send_request(f"{url}/payments?timeout_ms=3000", message)[1]
+
+        wait_until(lambda: has_status_text(first.url, messages[0], b"claims its id"), "the first form has no quota")
+        first.send_signal(signal.SIGSTOP)
+        network.apply_change("--permanent-id-quota", "0=100")
+        wait_until(lambda: has_status_text(second.url, messages[1], b"waits for"), "the second form waits")
+        first.send_signal(signal.SIGCONT)
+        statuses = [post_message(gateway.url, message) for gateway in (first, second) for message in messages]
+        assert statuses == [[PAID]] * 4
+        assert len(network.read_statement(0)) == 1

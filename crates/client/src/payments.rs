@@ -251,8 +251,18 @@ impl Client {
         &self,
         key: TransferKey,
     ) -> Result<Option<(Transfer, Finality)>, Error> {
-        let id_use = self.get_identity().look_up_markers(&[key]).await?.remove(0);
-        Ok(id_use.map(|id_use| (id_use.transfer, *id_use.finality)))
+        Ok(self.look_up_markers(&[key]).await?.remove(0))
+    }
+
+    /// Like [`Self::look_up_marker`], for each of `keys` in order.
+    pub async fn look_up_markers(
+        &self,
+        keys: &[TransferKey],
+    ) -> Result<Vec<Option<(Transfer, Finality)>>, Error> {
+        let uses = self.get_identity().look_up_markers(keys).await?;
+        Ok(Vec::from_iter(uses.into_iter().map(|id_use| {
+            id_use.map(|id_use| (id_use.transfer, *id_use.finality))
+        })))
     }
 
     /// Imports the ids that `member` used before protocol version 4, after which the ledger accepts its

@@ -19,10 +19,12 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout_at};
 use uuid::Uuid;
 
-use self::claims::{ClaimClock, ClaimContext, list_claims};
+use self::candidate::Candidate;
+use self::claims::{ClaimClock, ClaimContext};
 use self::comparison::{Comparison, IdUse};
 pub(crate) use self::plan::Plan;
-use self::plan::{CANCELLATION_TIMEOUT, Cancellation, Candidate, OpenMessage, RETRY_DELAY};
+use self::plan::{CANCELLATION_TIMEOUT, Cancellation, OpenMessage, RETRY_DELAY};
+use self::predecessors::OpenCandidates;
 use crate::details::DetailsError;
 use crate::directory::Directory;
 use crate::gateway::Gateway;
@@ -30,13 +32,18 @@ use crate::http_error::HttpError;
 use crate::instruction::{check_ids, convert_date, list_instructions, resolve_creditor};
 use crate::source::MessageSource;
 use crate::statuses::{
-    describe_other_use, report_cancelled, report_expired, report_limit_exceeded, report_pending,
-    report_settled, report_uncompared,
+    report_cancelled, report_expired, report_limit_exceeded, report_pending, report_settled,
 };
 use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
+mod aliases;
+mod candidate;
+#[cfg(test)]
+mod claim_model;
+mod claim_rounds;
 mod claims;
 pub(crate) mod comparison;
+mod ledger_view;
 pub(crate) mod open_claims;
 mod plan;
 mod predecessors;
@@ -81,14 +88,8 @@ impl OpenMessage {
             return;
         }
         let comparisons = self.compare_payments(&uses).await;
-        for ((index, transfer, finality), comparison) in uses.iter().zip(comparisons) {
-            let body = transfer.as_ref().to_body();
-            let status = match comparison {
-                Comparison::Equal => report_settled(&body, finality),
-                Comparison::Different => Status::Rejected(describe_other_use(&body, finality)),
-                Comparison::Unknown(cause) => report_uncompared(finality, &cause),
-            };
-            self.set_status(*index, status);
+        for (id_use, comparison) in uses.iter().zip(comparisons) {
+            self.set_status(id_use.0, comparison.report_status(id_use));
         }
     }
 
@@ -223,7 +224,7 @@ impl OpenMessage {
             &*self,
             Instant::now() + self.gateway.config.get_payment_timeout(),
         );
-        let candidates = std::mem::take(&mut plan.candidates);
+        let candidates = OpenCandidates::new(std::mem::take(&mut plan.candidates));
         let later_plans = stream::unfold(candidates, |mut candidates| async move {
             Some((
                 this.win_claims(&mut candidates, deadline).await?,
@@ -247,7 +248,12 @@ impl OpenMessage {
         };
         let pay_all =
             async { cancel_all(self.submit_bodies(plan.submissions, deadline).await).await };
-        tokio::join!(pay_all, cancel_all(plan.cancellations));
+        let submit_aliases = async {
+            if !plan.aliases.is_empty() {
+                Box::pin(self.submit_aliases(plan.aliases, deadline)).await;
+            }
+        };
+        tokio::join!(pay_all, cancel_all(plan.cancellations), submit_aliases);
     }
 }
 
@@ -343,18 +349,7 @@ impl Gateway {
             creditor_member: (is_return.then_some(&transaction.creditor_agent))
                 .and_then(|agent| directory.resolve_agent(agent, ReasonCode::Narrative).ok()),
         };
-        let mut candidate = Candidate {
-            index,
-            id,
-            action,
-            claims: list_claims(message, index, context),
-            return_limit: is_return
-                .then(|| message.find_return_limit(index))
-                .flatten(),
-            paid_returns: Default::default(),
-        };
-        candidate.check_return_limit();
-        candidate
+        Candidate::new(message, index, context, action)
     }
 
     fn build_plan(
@@ -446,11 +441,6 @@ impl Gateway {
             gateway: self,
             source,
             statuses: Mutex::new(vec![None; count]),
-            claiming_ids: plan
-                .candidates
-                .iter()
-                .map(|candidate| candidate.id)
-                .collect(),
         });
         let mut work = DetachOnDrop(None);
         let future = work.0.insert(Box::pin(open.clone().execute_plan(plan)));

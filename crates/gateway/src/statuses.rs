@@ -50,11 +50,15 @@ pub(crate) fn report_cancelled() -> Status {
     Status::Rejected(Reason::new(ReasonCode::Cancelled, text))
 }
 
-pub(crate) fn report_limit_exceeded() -> Status {
-    Status::Rejected(Reason::new(
+pub(crate) fn describe_limit_exceeded() -> Reason {
+    Reason::new(
         ReasonCode::InsufficientFunds,
         "the payment was over the net debit cap",
-    ))
+    )
+}
+
+pub(crate) fn report_limit_exceeded() -> Status {
+    Status::Rejected(describe_limit_exceeded())
 }
 
 pub(crate) fn report_expired() -> Status {

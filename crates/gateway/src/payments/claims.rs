@@ -4,8 +4,10 @@
 //! *claim*: a marker whose id follows from what all its forms share, and which states the transaction's id. The
 //! first claim wins, and a later form waits for the outcome of that id, its *predecessor*.
 
+use std::num::NonZeroU32;
+
 use delmora_client::make_dated_id;
-use delmora_iso20022::{Identifiers, Message, MessageKind};
+use delmora_iso20022::{Amount, Identifiers, Message, MessageKind};
 use delmora_types::api::compute_dated_deadline_ms;
 use delmora_types::{
     Hash, ImportedId, Marker, MemberId, Parameters, Slot, Transfer, TransferBody, TransferKey,
@@ -18,91 +20,231 @@ use crate::instruction::{convert_date, get_today, normalize_identifier};
 const NAME_PREFIX: &str = "\0claim:";
 /// How long before its midnight UTC a date begins in the easternmost time zone.
 const DATE_LEAD_MS: u64 = 14 * 3_600_000;
-const MAX_DISTINCT_COUNT: u64 = 3;
 
-/// What the forms of a claim share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The ledger's id of a payment or a marker.
+pub(super) type Id = [u8; 16];
+
+/// Two hashes of identifiers, or zeros for an absent one. Equal forms differ only in the spelling of their ids.
+pub(super) type Form = [[u8; 6]; 2];
+
+/// What the forms of a claim share. With the time of a sequence, this is the order of a transaction's claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
+    /// The original payment of a return.
+    Return,
     /// The UETR, which has a dated id for each settlement date.
     Uetr,
     /// The date, amount, accounts, `EndToEndId`, and `TxId` or `RtrId`. Distinct payments can share those too.
     Reference,
-    /// The original payment of a return.
-    Return,
+}
+
+/// The amount of a return, or zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct ClaimedAmount {
+    pub amount_minor: u64,
+    pub currency: [u8; 3],
+}
+
+impl From<&Amount> for ClaimedAmount {
+    fn from(amount: &Amount) -> Self {
+        Self {
+            amount_minor: amount.amount_minor,
+            currency: amount.currency.as_bytes().try_into().unwrap_or_default(),
+        }
+    }
 }
 
 /// The payload of a claim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Claimant {
-    pub id: [u8; 16],
-    /// Two hashes of identifiers, or zeros for an absent one. Equal forms differ only in the spelling of their ids.
-    pub form: [u8; 16],
+    pub id: Id,
+    pub form: Form,
+    /// A hash of the earlier claims that were submitted with this one. It counts only if the id has won them all.
+    pub condition: Option<NonZeroU32>,
+    pub amount: ClaimedAmount,
+}
+
+fn join_bytes<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    let mut bytes = parts.iter().copied().flatten().copied();
+    std::array::from_fn(|_| bytes.next().unwrap_or(0))
 }
 
 impl Claimant {
+    /// Returns the payload of an alias or a withdrawal.
+    pub fn from_id(id: Id) -> Self {
+        Self {
+            id,
+            ..Self::default()
+        }
+    }
+
     /// Returns the payload of `transfer`, if it is a claim or an alias.
     pub fn from_marker(transfer: &Transfer) -> Option<Self> {
-        let (id, form) = match transfer.as_ref().get_marker()? {
-            Marker::Import(ids) => (ids.first())
-                .filter(|import| import.slot == Slot(0))
-                .map(|import| (import.id, import.fingerprint))?,
-            Marker::Batch { digest, .. } => (*digest.0.first_chunk()?, *digest.0.last_chunk()?),
+        Self::from_payload(transfer.as_ref().get_marker()?)
+    }
+
+    pub fn from_payload(marker: Marker) -> Option<Self> {
+        let (id, form, condition, amount): (_, [u8; 12], _, [u8; 11]) = match marker {
+            Marker::Import(entries) => {
+                let entry = entries.first().filter(|entry| entry.slot == Slot(0))?;
+                let amount = entries.get(1).map_or([0; 16], |entry| entry.fingerprint);
+                (
+                    entry.id,
+                    *entry.fingerprint.first_chunk()?,
+                    u32::from_be_bytes(*entry.fingerprint.last_chunk()?),
+                    *amount.first_chunk()?,
+                )
+            }
+            Marker::Batch { row_count, digest } => (
+                *digest.0.first_chunk()?,
+                *digest.0[16..].first_chunk()?,
+                0,
+                join_bytes(&[&row_count.to_be_bytes(), &digest.0[28..]]),
+            ),
             _ => return None,
         };
-        Some(Self { id, form })
+        Some(Self {
+            id,
+            form: [*form.first_chunk()?, *form.last_chunk()?],
+            condition: NonZeroU32::new(condition),
+            amount: ClaimedAmount {
+                amount_minor: u64::from_be_bytes(*amount.first_chunk()?),
+                currency: *amount.last_chunk()?,
+            },
+        })
     }
 
     /// Only an import can have a dated id and a payload. The ledger ignores an entry of slot 0.
     pub fn build_dated_marker(self, key: TransferKey) -> TransferBody {
-        let (id, slot, fingerprint) = (self.id, Slot(0), self.form);
-        let import = ImportedId {
-            id,
-            slot,
+        let build_entry = |fingerprint| ImportedId {
+            id: self.id,
+            slot: Slot(0),
             fingerprint,
         };
-        Marker::Import(vec![import]).to_body(key, 0)
+        let condition = self.condition.map_or(0, NonZeroU32::get).to_be_bytes();
+        let mut entries = vec![build_entry(join_bytes(&[
+            self.form.as_flattened(),
+            &condition,
+        ]))];
+        if self.amount != ClaimedAmount::default() {
+            let amount_bytes = self.amount.amount_minor.to_be_bytes();
+            entries.push(build_entry(join_bytes(&[
+                &amount_bytes,
+                &self.amount.currency,
+            ])));
+        }
+        Marker::Import(entries).to_body(key, 0)
+    }
+
+    /// A permanent claim is the first of its transaction, so it has no condition.
+    fn build_permanent_marker(self, key: TransferKey, expires_at_ms: u64) -> TransferBody {
+        assert_eq!(self.condition, None);
+        let parts = [&self.id, self.form.as_flattened(), &self.amount.currency];
+        let marker = Marker::Batch {
+            row_count: self.amount.amount_minor,
+            digest: Hash(join_bytes(&parts)),
+        };
+        marker.to_body(key, expires_at_ms)
     }
 
     /// Returns whether `other` states each identifier of this form, with its value.
     pub fn is_part_of(&self, other: &Self) -> bool {
-        (self.form.chunks(8).zip(other.form.chunks(8)))
-            .all(|(own, others)| own == [0; 8] || own == others)
+        (self.form.iter().zip(&other.form)).all(|(own, others)| *own == [0; 6] || own == others)
     }
 }
 
-/// A position in a sequence of claims. A transaction passes each claim whose predecessor does not decide it.
+/// The markers that share a name and differ in their numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Sequence {
+    /// The time in their dated ids. Without one, they are permanent.
+    time_ms: Option<u64>,
+    name: Hash,
+}
+
+impl Sequence {
+    /// Returns the sequence whose first marker names the id that was paid instead of the permanent `id`.
+    pub fn for_alias(id: Id) -> Self {
+        Self {
+            name: Hash::compute_in_domain("delmora/v4/alias", &[&id]),
+            time_ms: None,
+        }
+    }
+
+    fn derive_sequence(self, domain: &str, parts: &[&[u8]]) -> Self {
+        let name = Hash::compute_in_domain(domain, parts);
+        Self { name, ..self }
+    }
+
+    /// Returns the sequence in which a reference continues after its first claim: that of equal values.
+    pub fn derive_narrow(self, values_hash: Hash) -> Self {
+        self.derive_sequence("delmora/v4/narrow-claim", &[&self.name.0, &values_hash.0])
+    }
+
+    /// Returns the sequence whose first marker, a *binding*, supplies an identifier that the form `paid` lacks.
+    /// Of two forms with different identifiers, at most one is its resend.
+    pub fn derive_binding(self, paid: &Claimant) -> Self {
+        self.derive_sequence("delmora/v4/binding", &[&paid.id, paid.form.as_flattened()])
+    }
+
+    /// Returns the sequence whose first marker states that the conditional claim of `claimant` does not count.
+    pub fn derive_withdrawal(self, claimant: &Claimant) -> Option<Self> {
+        let condition = claimant.condition?.get().to_be_bytes();
+        let parts = [&self.name.0[..], &claimant.id, &condition];
+        Some(self.derive_sequence("delmora/v4/withdrawal", &parts))
+    }
+
+    pub fn derive_marker_id(&self, number: usize) -> Id {
+        let name = format!("{NAME_PREFIX}{}", self.name);
+        match self.time_ms {
+            Some(time_ms) => make_dated_id(time_ms, format!("{name}:{number}")),
+            None => derive_batch_marker_id(&name, number as u64),
+        }
+    }
+}
+
+/// One claim to submit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClaimMarker {
+    pub sequence: Sequence,
+    pub number: usize,
+    pub claimant: Claimant,
+}
+
+impl ClaimMarker {
+    pub fn build_body(
+        &self,
+        debtor_member: MemberId,
+        parameters: &Parameters,
+        now_ms: u64,
+    ) -> TransferBody {
+        let id = self.sequence.derive_marker_id(self.number);
+        let key = TransferKey { debtor_member, id };
+        match self.sequence.time_ms {
+            Some(_) => self.claimant.build_dated_marker(key),
+            None => (self.claimant)
+                .build_permanent_marker(key, compute_dated_deadline_ms(now_ms, parameters)),
+        }
+    }
+}
+
+/// A sequence in which a transaction must win a number, after passing the winners of all lower ones.
 #[derive(Clone, Debug)]
 pub(super) struct Claim {
     pub subject: Subject,
-    name: Hash,
-    /// [`Message::hash_values`], which only a claim after the first of a reference needs.
-    pub values_hash: Option<Hash>,
-    /// The time in the marker's dated id. Without one, the marker is permanent.
-    time_ms: Option<u64>,
-    number: u64,
+    pub sequence: Sequence,
+    /// The payload for number 0, when all of the transaction's claims are submitted at once.
     pub own: Claimant,
-    /// The winner of this claim, once it is known to be another id.
-    pub predecessor: Option<Claimant>,
-    /// The predecessor is paid and equal, but lacks an identifier of this form. A *binding* claims to supply it,
-    /// since of two forms with different identifiers at most one is a resend.
-    pub needs_binding: bool,
-    /// It waits for the first claim of its return. Two returns could otherwise each win one, and wait for each other.
-    pub is_deferred: bool,
 }
 
 impl Claim {
-    pub fn needs_submission(&self) -> bool {
-        !self.is_deferred && (self.predecessor.is_none() || self.needs_binding)
-    }
-
     /// Returns whether the identifiers of `winner` show that it is another payment, or a return of another one.
     pub fn is_distinct_from(&self, winner: &Claimant) -> bool {
         match self.subject {
             Subject::Uetr => false,
             Subject::Reference => !self.own.is_part_of(winner) && !winner.is_part_of(&self.own),
             Subject::Return => {
-                let uetrs = [&self.own.form[8..], &winner.form[8..]];
-                uetrs[0] != uetrs[1] && !uetrs.contains(&&[0; 8][..])
+                let uetrs = [self.own.form[1], winner.form[1]];
+                uetrs[0] != uetrs[1] && !uetrs.contains(&[0; 6])
             }
         }
     }
@@ -112,61 +254,27 @@ impl Claim {
         match self.subject {
             Subject::Uetr => true,
             Subject::Reference => self.own.form == winner.form,
-            Subject::Return => self.own.form[..8] == winner.form[..8],
+            Subject::Return => self.own.form[0] == winner.form[0],
         }
     }
 
-    /// Returns the marker of this claim, or of its binding.
-    pub fn build_marker(
-        &self,
-        debtor_member: MemberId,
-        parameters: &Parameters,
-        now_ms: u64,
-    ) -> TransferBody {
-        let (name, number) = match self.predecessor {
-            Some(Claimant { id, form }) => (
-                Hash::compute_in_domain("delmora/v4/binding", &[&id, &form]),
-                0,
-            ),
-            None => (self.compute_name(), self.number),
-        };
-        let name = format!("{NAME_PREFIX}{name}");
-        let build_key = |id| TransferKey { debtor_member, id };
-        if let Some(time_ms) = self.time_ms {
-            let id = make_dated_id(time_ms, format!("{name}:{number}"));
-            return self.own.build_dated_marker(build_key(id));
-        }
-        let digest = [self.own.id, self.own.form];
-        let marker = Marker::Batch {
-            row_count: 0,
-            digest: Hash(std::array::from_fn(|index| digest.as_flattened()[index])),
-        };
-        marker.to_body(
-            build_key(derive_batch_marker_id(&name, number)),
-            compute_dated_deadline_ms(now_ms, parameters),
-        )
+    /// Returns whether `winner` is this transaction's claim, without a condition or with `condition`.
+    pub fn is_won_by(&self, winner: &Claimant, condition: Option<NonZeroU32>) -> bool {
+        (winner.id, winner.amount) == (self.own.id, self.own.amount)
+            && [None, condition].contains(&winner.condition)
     }
 
-    pub fn advance_number(&mut self) {
-        (self.number, self.predecessor, self.needs_binding) = (self.number + 1, None, false);
-    }
-
-    pub fn needs_values_hash(&self) -> bool {
-        self.subject == Subject::Reference && self.number > 0 && self.values_hash.is_none()
-    }
-
-    /// After its first claim, a reference continues among the payments with equal values.
-    fn compute_name(&self) -> Hash {
-        self.values_hash.map_or(self.name, |values_hash| {
-            Hash::compute_in_domain("delmora/v4/narrow-claim", &[&self.name.0, &values_hash.0])
-        })
-    }
-
-    /// Passes the claim of a distinct payment. Returns `false` if no claim remains, which bounds the rounds of
-    /// many payments that differ only in their UETRs.
-    pub fn pass_distinct(&mut self) -> bool {
-        self.advance_number();
-        self.number <= MAX_DISTINCT_COUNT
+    /// Returns the condition of the claim after this one.
+    fn compute_next_condition(&self) -> NonZeroU32 {
+        let parts = [
+            &self.own.condition.map_or(0, NonZeroU32::get).to_be_bytes()[..],
+            &self.sequence.name.0,
+            &self.sequence.time_ms.unwrap_or(0).to_be_bytes(),
+            &self.own.amount.amount_minor.to_be_bytes(),
+            &self.own.amount.currency,
+        ];
+        let hash = Hash::compute_in_domain("delmora/v4/claim-condition", &parts);
+        NonZeroU32::new(u32::from_be_bytes(join_bytes(&[&hash.0]))).unwrap_or(NonZeroU32::MIN)
     }
 }
 
@@ -179,9 +287,8 @@ fn hash_parts(parts: &[Option<&str>]) -> Hash {
     Hash::compute_in_domain("delmora/v4/claim", &[text.as_bytes()])
 }
 
-fn build_form(identifiers: [Option<&str>; 2]) -> [u8; 16] {
-    let hashes = identifiers.map(|text| text.map_or(Hash([0; 32]), |_| hash_parts(&[text])));
-    std::array::from_fn(|index| hashes[index / 8].0[index % 8])
+fn build_form(identifiers: [Option<&str>; 2]) -> Form {
+    identifiers.map(|text| text.map_or([0; 6], |_| join_bytes(&[&hash_parts(&[text]).0])))
 }
 
 /// The times that the dated id of a claim can have at `now_ms`.
@@ -236,7 +343,8 @@ pub(super) struct ClaimContext {
     pub creditor_member: Option<MemberId>,
 }
 
-/// Returns the claims that transaction `index` of a pacs.008 or pacs.004 must win before its id is used.
+/// Returns the claims that transaction `index` of a pacs.008 or pacs.004 must win before its id is used, in
+/// the order that all transactions share.
 pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext) -> Vec<Claim> {
     let ClaimContext { clock, id, .. } = context;
     let transaction = &message.transactions[index];
@@ -255,16 +363,17 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
     let mut claims = Vec::new();
     let mut add_claims = |subject, name, form, times: Option<Vec<u64>>| {
         let times = times.map_or(vec![None], |times| times.into_iter().map(Some).collect());
+        let amount = (transaction.amount.as_ref()).filter(|_| subject == Subject::Return);
+        let own = Claimant {
+            id,
+            form,
+            condition: None,
+            amount: amount.map(ClaimedAmount::from).unwrap_or_default(),
+        };
         claims.extend(times.into_iter().map(|time_ms| Claim {
             subject,
-            name,
-            values_hash: None,
-            time_ms,
-            number: 0,
-            own: Claimant { id, form },
-            predecessor: None,
-            needs_binding: false,
-            is_deferred: false,
+            sequence: Sequence { time_ms, name },
+            own,
         }));
     };
     let list_date_times = || match context.is_dated {
@@ -300,7 +409,8 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
         }
     } else if uetr.is_some() && context.has_dated_ids {
         let name = hash_parts(&[Some("uetr"), uetr]);
-        add_claims(Subject::Uetr, name, id, Some(clock.list_epoch_times()));
+        let times = Some(clock.list_epoch_times());
+        add_claims(Subject::Uetr, name, Form::default(), times);
     }
     // Distinct payments share an `EndToEndId`. It counts only as an id that the derivation does not normalize.
     let has_raw_id = uetr.is_none() && (context.is_dated || is_return);
@@ -323,8 +433,10 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
         let form = build_form([transaction_id, uetr]);
         add_claims(Subject::Reference, name, form, list_date_times());
     }
-    for claim in claims.iter_mut().skip(1) {
-        claim.is_deferred = claim.subject == Subject::Return;
+    claims.sort_by_key(|claim| (claim.subject, claim.sequence));
+    claims.dedup_by_key(|claim| claim.sequence);
+    for index in 1..claims.len() {
+        claims[index].own.condition = Some(claims[index - 1].compute_next_condition());
     }
     claims
 }
@@ -396,13 +508,30 @@ mod tests {
             };
             bytes.extend(message.hash_values(0).0);
             for claim in list_claims(&message, 0, context) {
-                let marker = claim.build_marker(MemberId(0), &Parameters::new(0), now_ms);
-                bytes.extend([&marker.id, marker.remittance.as_bytes()].concat());
+                let (sequence, claimant) = (claim.sequence, claim.own);
+                let marker = ClaimMarker {
+                    sequence,
+                    number: 0,
+                    claimant,
+                };
+                let body = marker.build_body(MemberId(0), &Parameters::new(0), now_ms);
+                let payload = Marker::from_body(&body).unwrap();
+                assert_eq!(Claimant::from_payload(payload), Some(claimant));
+                bytes.extend([&body.id, body.remittance.as_bytes()].concat());
+                let derived = [
+                    Some(Sequence::for_alias(claimant.id)),
+                    Some(sequence.derive_narrow(message.hash_values(0))),
+                    Some(sequence.derive_binding(&claimant)),
+                    sequence.derive_withdrawal(&claimant),
+                ];
+                for sequence in derived.into_iter().flatten() {
+                    bytes.extend(sequence.derive_marker_id(0));
+                }
             }
         }
         assert_eq!(
             Hash::compute(&[&bytes]).to_string(),
-            "1b8bbdb4defef3f388b0b6e1c2c26fc9990f403c0fbeb970a39e46db12b85269"
+            "06ed458ab0399d5dab26f7ef4e246a0d981d5b28b45793cf2ea6319f9b92b206"
         );
     }
 }

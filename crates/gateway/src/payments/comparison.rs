@@ -1,7 +1,7 @@
 //! Decides whether a paid body is the payment of a transaction.
 
 use delmora_client::Finality;
-use delmora_iso20022::{Message, ReasonCode};
+use delmora_iso20022::{Message, ReasonCode, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Transfer, TransferBody};
 use jiff::civil::Date;
@@ -11,6 +11,7 @@ use crate::details::{DetailsError, get_amount};
 use crate::directory::Directory;
 use crate::gateway::Gateway;
 use crate::instruction::{convert_time, get_last_date, normalize_identifier};
+use crate::statuses::{describe_other_use, report_settled, report_uncompared};
 
 /// The details that are decoded at once. Each can take 300 kB.
 const CHUNK_BODY_COUNT: usize = 64;
@@ -27,6 +28,18 @@ pub(crate) enum Comparison {
     Unknown(String),
 }
 
+impl Comparison {
+    /// Returns the status of the transaction that compares so with the use of its id.
+    pub fn report_status(&self, (_, transfer, finality): &IdUse) -> Status {
+        let body = transfer.as_ref().to_body();
+        match self {
+            Self::Equal => report_settled(&body, finality),
+            Self::Different => Status::Rejected(describe_other_use(&body, finality)),
+            Self::Unknown(cause) => report_uncompared(finality, cause),
+        }
+    }
+}
+
 pub(crate) fn is_same_identifier(left: &str, right: &str) -> bool {
     left == right || normalize_identifier(left) == normalize_identifier(right)
 }
@@ -38,7 +51,7 @@ pub(crate) fn is_date_at(date: Date, time_ms: u64) -> bool {
 }
 
 /// Compares transaction `index` of `message` with `body`, which was paid at `paid_ms` and has the details `paid`.
-fn compare_payment(
+pub(super) fn compare_payment(
     directory: &Directory,
     (message, index): (&Message, usize),
     (body, paid_ms): (&TransferBody, u64),

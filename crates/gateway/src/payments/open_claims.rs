@@ -8,28 +8,43 @@ use std::sync::Arc;
 use delmora_client::{Client, Error, Resolution};
 use delmora_types::{SigningKey, TransferBody};
 use futures_util::FutureExt;
-use futures_util::future::Shared;
+use futures_util::future::{Either, Shared, ready};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::claims::Claimant;
+use super::claims::{Claimant, ClaimedAmount, Id};
+use super::ledger_view::ClaimOutcome;
 
-/// What provably became of the id of a claim.
-#[derive(Clone, Copy)]
-pub(super) enum ClaimOutcome {
-    Won(Claimant),
-    /// A body that is no claim has used it.
-    OtherUse,
-    /// Its range has ended, and nobody has won it.
-    Expired,
-}
-
-type ClaimResult = Result<ClaimOutcome, Error>;
+pub(super) type ClaimResult = Result<ClaimOutcome, Error>;
 type SharedResult = Shared<oneshot::Receiver<ClaimResult>>;
 
-/// The claims that wait for a result, by id. The client's limit on pending bytes bounds them.
+/// Each of the two generations of recent winners has at most this many, which take 3 MB.
+const MAX_WINNER_COUNT: usize = 20_000;
+
 #[derive(Default)]
-pub(crate) struct OpenClaims(Arc<Mutex<HashMap<[u8; 16], SharedResult>>>);
+struct ClaimTable {
+    /// The claims that wait for a result, each with the id of its payment. The client's limit on pending bytes bounds them.
+    open: HashMap<Id, (Id, SharedResult)>,
+    /// The recent winners among returns, newer first. Each later return of their payment reads them all.
+    winners: [HashMap<Id, Claimant>; 2],
+}
+
+impl ClaimTable {
+    fn record_outcome(&mut self, id: Id, outcome: ClaimOutcome) {
+        if let ClaimOutcome::Won(winner) = outcome
+            && winner.amount != ClaimedAmount::default()
+        {
+            if self.winners[0].len() == MAX_WINNER_COUNT {
+                self.winners[1] = std::mem::take(&mut self.winners[0]);
+            }
+            self.winners[0].insert(id, winner);
+        }
+    }
+}
+
+/// A gateway's claims, by the ids of their markers.
+#[derive(Default)]
+pub(crate) struct OpenClaims(Arc<Mutex<ClaimTable>>);
 
 fn convert_resolution(resolution: Resolution, own: Claimant) -> ClaimResult {
     match resolution {
@@ -40,7 +55,7 @@ fn convert_resolution(resolution: Resolution, own: Claimant) -> ClaimResult {
             let transfer = finality.applied_transfer.ok_or(Error::Indeterminate {
                 reason: "a conflict has no body".into(),
             })?;
-            Ok(Claimant::from_marker(&transfer).map_or(ClaimOutcome::OtherUse, ClaimOutcome::Won))
+            Ok(ClaimOutcome::from_use(&transfer))
         }
         Resolution::Expired { is_final: true } => Ok(ClaimOutcome::Expired),
         Resolution::Expired { is_final: false } => Err(Error::Indeterminate {
@@ -49,29 +64,64 @@ fn convert_resolution(resolution: Resolution, own: Claimant) -> ClaimResult {
     }
 }
 
+/// Returns whether repeating a claim after `error` is pointless.
+pub(super) fn is_refusal(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Rejected { .. }
+            | Error::OverQuota { .. }
+            | Error::Unauthorized { .. }
+            | Error::InvalidTransfer(_)
+    )
+}
+
 impl OpenClaims {
-    /// Queues `marker`, the claim of `own`, unless another with its id is open. Returns the outcome of that id.
+    /// Records the proved `outcome` of the marker `id`.
+    pub(super) fn record_outcome(&self, id: Id, outcome: ClaimOutcome) {
+        self.0.lock().record_outcome(id, outcome);
+    }
+
+    /// Queues `marker`, the claim of `own`, unless another with its id is open or has recently won. Returns the id
+    /// of the payment of that claim, and the outcome of the marker's id.
     pub(super) fn submit_claim(
         &self,
         client: &Client,
         secret_key: &SigningKey,
         marker: &TransferBody,
         own: Claimant,
-    ) -> impl Future<Output = ClaimResult> + use<> {
-        let (receiver, sender) = match self.0.lock().entry(marker.id) {
+    ) -> (Id, impl Future<Output = ClaimResult> + use<>) {
+        let mut table = self.0.lock();
+        if let Some(winner) = (table.winners.iter()).find_map(|winners| winners.get(&marker.id)) {
+            return (
+                winner.id,
+                Either::Left(ready(Ok(ClaimOutcome::Won(*winner)))),
+            );
+        }
+        let ((payment_id, receiver), sender) = match table.open.entry(marker.id) {
             Entry::Occupied(entry) => (entry.get().clone(), None),
             Entry::Vacant(entry) => {
                 let (sender, receiver) = oneshot::channel();
-                (entry.insert(receiver.shared()).clone(), Some(sender))
+                (
+                    entry.insert((own.id, receiver.shared())).clone(),
+                    Some(sender),
+                )
             }
         };
+        drop(table);
         if let Some(sender) = sender {
-            let (claims, id) = (self.0.clone(), marker.id);
+            let (table, id) = (self.0.clone(), marker.id);
             client.submit_body_with_callback(marker, secret_key, move |result| {
-                claims.lock().remove(&id);
-                _ = sender.send(result.and_then(|resolution| convert_resolution(resolution, own)));
+                let result = result.and_then(|resolution| convert_resolution(resolution, own));
+                let mut table = table.lock();
+                table.open.remove(&id);
+                if let Ok(outcome) = result {
+                    table.record_outcome(id, outcome);
+                }
+                drop(table);
+                _ = sender.send(result);
             });
         }
-        receiver.map(|result| result.unwrap_or(Err(Error::Closed)))
+        let result = receiver.map(|result| result.unwrap_or(Err(Error::Closed)));
+        (payment_id, Either::Right(result))
     }
 }

@@ -1,14 +1,14 @@
 //! The state of a message whose transactions are being decided.
 
-use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_iso20022::{Amount, Reason, ReasonCode, Status};
+use delmora_iso20022::{Reason, ReasonCode, Status};
 use delmora_types::{TransferBody, TransferKey};
 use parking_lot::Mutex;
 
-use super::claims::Claim;
+use super::candidate::Candidate;
+use super::claims::Id;
 use crate::gateway::Gateway;
 use crate::source::MessageSource;
 
@@ -19,19 +19,6 @@ pub(super) const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The transaction with this index, and why it is cancelled.
 pub(super) type Cancellation = (usize, TransferKey, Reason);
-
-/// A transaction that has yet to win its claims.
-pub(super) struct Candidate {
-    pub index: usize,
-    pub id: [u8; 16],
-    /// Its body, or why it is cancelled.
-    pub action: Result<TransferBody, Reason>,
-    pub claims: Vec<Claim>,
-    /// For a return, what all returns of its payment may add up to.
-    pub return_limit: Option<Amount>,
-    /// The earlier returns of that payment that are paid, by id.
-    pub paid_returns: BTreeMap<[u8; 16], Amount>,
-}
 
 /// What remains to be done for a message.
 #[derive(Default)]
@@ -44,6 +31,8 @@ pub(crate) struct Plan {
     pub(super) rejections: Vec<(usize, Reason)>,
     /// The transactions that are paid or cancelled after their claims.
     pub(super) candidates: Vec<Candidate>,
+    /// The id of each recognized resend, and the id that was paid instead.
+    pub(super) aliases: Vec<(Id, Id)>,
 }
 
 impl Plan {
@@ -77,6 +66,4 @@ pub(super) struct OpenMessage {
     pub(super) gateway: Arc<Gateway>,
     pub(super) source: MessageSource,
     pub(super) statuses: Mutex<Vec<Option<Status>>>,
-    /// The ids of its transactions that have claims.
-    pub(super) claiming_ids: HashSet<[u8; 16]>,
 }

@@ -1,402 +1,286 @@
-//! Submits the [claims](super::claims) of a message, and decides each transaction by its predecessors.
-//!
-//! A transaction is paid only under its own id, and only after each predecessor is provably rejected or provably
-//! another payment. So two forms can at worst wait for each other until both are cancelled.
+//! Submits the [claims](super::claims) of a message, and looks up their predecessors, round by round.
 
-use delmora_client::{Error, Lookup};
-use delmora_iso20022::{Reason, ReasonCode, Status};
+use std::collections::{HashMap, HashSet};
+
+use delmora_client::Lookup;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{IdKind, MemberId, TransferKey};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use super::claims::{Claim, Claimant, Subject};
-use super::comparison::{Comparison, IdUse};
-use super::open_claims::ClaimOutcome;
-use super::plan::{CANCELLATION_TIMEOUT, Candidate, OpenMessage, Plan, RETRY_DELAY};
+use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
+use super::claim_rounds::{ClaimRounds, Round};
+use super::claims::{Claimant, Id};
+use super::ledger_view::{ClaimOutcome, PaymentOutcome};
+use super::open_claims::is_refusal;
+use super::plan::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
 use crate::details::get_amount;
-use crate::statuses::{describe_other_use, report_pending, report_settled, report_uncompared};
-use crate::work::run_work;
+use crate::statuses::report_pending;
+use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
-impl Candidate {
-    /// Rejects a return unless the stated original amount covers it and the earlier ones.
-    pub fn check_return_limit(&mut self) {
-        let Ok(own) = self.action.as_ref().map(get_amount) else {
-            return;
-        };
-        let amounts = || self.paid_returns.values().chain([&own]);
-        let limit = (self.return_limit.as_ref())
-            .filter(|limit| amounts().all(|amount| amount.currency == limit.currency));
-        let sum_minor: u128 = amounts()
-            .map(|amount| u128::from(amount.amount_minor))
-            .sum();
-        let reason = match (limit, self.paid_returns.first_key_value()) {
-            (Some(limit), _) if sum_minor <= limit.amount_minor.into() => return,
-            (None, None) => return,
-            (Some(limit), None) => Reason::new(
-                ReasonCode::InvalidAmount,
-                format!(
-                    "the return exceeds the original amount and CompstnAmt, {} {}",
-                    limit.currency,
-                    limit.format_decimal()
-                ),
-            ),
-            (_, Some((id, paid))) => Reason::new(
-                ReasonCode::Duplication,
-                format!(
-                    "the return {} of this payment has paid {} {}; a further one must state an OrgnlIntrBkSttlmAmt that covers all",
-                    Uuid::from_bytes(*id).simple(),
-                    paid.currency,
-                    paid.format_decimal()
-                ),
-            ),
-        };
-        self.reject_transaction(reason);
-    }
+/// What a message keeps for one outcome, with its share of the next round's requests.
+const OUTCOME_BYTES: usize = 250;
+/// The outcomes that the reservation of a transaction covers.
+const RESERVED_OUTCOME_COUNT: usize = 8;
 
-    /// Leaves only the cancellation of its own id, which reports a payment under that id too.
-    fn reject_transaction(&mut self, reason: Reason) {
-        self.action = Err(reason);
-        self.claims.clear();
-    }
+/// The candidates of a message, between its rounds.
+pub(super) struct OpenCandidates {
+    rounds: ClaimRounds,
+    /// When each predecessor was first found open.
+    open_times: HashMap<Id, Instant>,
+    reserved_outcome_count: usize,
+}
 
-    /// Passes claim `position`, whose predecessor is provably not paid.
-    fn pass_rejected(&mut self, position: usize, predecessor: Claimant) {
-        let claim = &mut self.claims[position];
-        let [own_ms, other_ms] = [self.id, predecessor.id].map(|id| {
-            let debtor_member = MemberId(0);
-            TransferKey { debtor_member, id }.get_time_ms()
-        });
-        if predecessor.form != claim.own.form || own_ms != other_ms {
-            return claim.advance_number();
+impl OpenCandidates {
+    pub fn new(candidates: Vec<Candidate>) -> Self {
+        Self {
+            reserved_outcome_count: candidates.len() * RESERVED_OUTCOME_COUNT,
+            rounds: ClaimRounds::new(candidates),
+            open_times: HashMap::new(),
         }
-        let text = format!(
-            "the id was rejected in another spelling, as {}",
-            Uuid::from_bytes(predecessor.id).simple()
-        );
-        self.reject_transaction(Reason::new(ReasonCode::Cancelled, text));
     }
 }
 
-/// Returns whether repeating a claim after `error` is pointless.
-fn is_refusal(error: &Error) -> bool {
-    matches!(
-        error,
-        Error::Rejected { .. }
-            | Error::OverQuota { .. }
-            | Error::Unauthorized { .. }
-            | Error::InvalidTransfer(_)
-    )
+fn convert_lookup(lookup: &Lookup) -> PaymentOutcome {
+    match lookup {
+        Lookup::Finalized { transfer, .. } => {
+            PaymentOutcome::Paid((&get_amount(&transfer.as_ref().to_body())).into())
+        }
+        Lookup::OtherUse { transfer, .. } => Claimant::from_marker(transfer)
+            .map_or(PaymentOutcome::Rejected, |paid| {
+                PaymentOutcome::Alias(paid.id)
+            }),
+        Lookup::Cancelled { .. } | Lookup::Expired { is_final: true } => PaymentOutcome::Rejected,
+        Lookup::LimitExceeded { .. } => PaymentOutcome::LimitExceeded,
+        _ => PaymentOutcome::Open,
+    }
 }
 
 impl OpenMessage {
-    /// Returns whether `winner` is another payment than that of `claim`. No message resends its own transaction.
-    fn is_distinct(&self, claim: &Claim, winner: &Claimant) -> bool {
-        let is_sibling = claim.subject == Subject::Reference
-            && !claim.has_same_id(winner)
-            && self.claiming_ids.contains(&winner.id);
-        winner.id != claim.own.id && (is_sibling || claim.is_distinct_from(winner))
-    }
-
     /// Supplies the hashes that claims need. Most messages need none, and are not parsed again.
-    async fn hash_values(&self, candidates: &mut [Candidate]) {
-        let needs_hash =
-            |candidate: &Candidate| candidate.claims.iter().any(Claim::needs_values_hash);
-        if !candidates.iter().any(needs_hash) {
-            return;
-        }
+    async fn hash_values(&self, candidates: &mut [Candidate], positions: &[usize]) {
         let message = (self.source.parse_message().await).expect("it was parsed before");
         run_work(self.source.is_large(), || {
-            for candidate in candidates {
-                for claim in (candidate.claims.iter_mut()).filter(|claim| claim.needs_values_hash())
-                {
-                    claim.values_hash = Some(message.hash_values(candidate.index));
-                }
+            for position in positions {
+                let candidate = &mut candidates[*position];
+                candidate.values_hash = Some(message.hash_values(candidate.index));
             }
         })
     }
 
-    /// Submits each claim whose winner is unknown, and removes those that need nothing more. After `deadline`, it
-    /// drops a candidate whose claim is refused. Returns whether any outcome was proved.
-    async fn submit_claims(&self, candidates: &mut Vec<Candidate>, deadline: Instant) -> bool {
+    /// Runs the lookups and comparisons of `requests`. Returns whether it compared anything.
+    async fn follow_predecessors(&self, rounds: &mut ClaimRounds, requests: &Requests) -> bool {
         let gateway = &*self.gateway;
-        let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
-        let claims = candidates.iter().flat_map(|candidate| &candidate.claims);
-        let futures = Vec::from_iter(claims.filter(|claim| claim.needs_submission()).map(
-            |claim| {
-                let parameters = directory.configuration.get_parameters();
-                let marker = claim.build_marker(gateway.member, parameters, now_ms);
-                (gateway.open_claims).submit_claim(
-                    &gateway.client,
-                    &gateway.secret_key,
-                    &marker,
-                    claim.own,
-                )
-            },
-        ));
-        let (mut futures, mut has_progress) = (futures.into_iter(), false);
-        for mut candidate in std::mem::take(candidates) {
-            let mut is_refused = false;
-            for mut claim in std::mem::take(&mut candidate.claims) {
-                if !claim.needs_submission() {
-                    candidate.claims.push(claim);
-                    continue;
+        let ids = Vec::from_iter(requests.payment_lookups.keys().copied());
+        let keys = Vec::from_iter(ids.iter().map(|id| gateway.build_key(*id)));
+        let marker_keys = Vec::from_iter(
+            (requests.marker_lookups.iter())
+                .map(|(sequence, number)| gateway.build_key(sequence.derive_marker_id(*number))),
+        );
+        let compared_ids: HashSet<Id> = requests.comparisons.iter().map(|(_, id)| *id).collect();
+        let (mut payments, mut unpaid) = (HashMap::new(), Vec::new());
+        let visit_lookup = |index: usize, lookup| {
+            let id = ids[index];
+            match convert_lookup(&lookup) {
+                outcome @ (PaymentOutcome::Open | PaymentOutcome::Rejected) => {
+                    unpaid.push((id, outcome))
                 }
-                let result = futures.next().expect("each claim is submitted").await;
-                has_progress |= result.is_ok();
-                match result {
-                    Ok(ClaimOutcome::Won(winner)) if self.is_distinct(&claim, &winner) => {
-                        if !claim.pass_distinct() {
-                            continue;
-                        }
-                    }
-                    Ok(outcome) if let Some(paid) = &mut claim.predecessor => {
-                        claim.needs_binding = false;
-                        paid.form = match outcome {
-                            ClaimOutcome::Won(winner) => winner.form,
-                            _ => claim.own.form,
-                        };
-                    }
-                    Ok(ClaimOutcome::Expired) => continue,
-                    Ok(ClaimOutcome::Won(winner)) if winner.id == candidate.id => continue,
-                    Ok(ClaimOutcome::Won(winner)) => claim.predecessor = Some(winner),
-                    Ok(ClaimOutcome::OtherUse) => claim.advance_number(),
-                    Err(error) => {
-                        is_refused |= is_refusal(&error);
-                        let text = format!("the marker that claims its id is not proved: {error}");
-                        self.set_status(candidate.index, report_pending(text));
-                    }
-                }
-                candidate.claims.push(claim);
+                outcome => rounds.view.record_payment(id, outcome),
             }
-            if (candidate.claims.first()).is_some_and(|claim| claim.is_deferred) {
-                (candidate.claims.iter_mut()).for_each(|claim| claim.is_deferred = false);
+            if let (Lookup::Finalized { transfer, finality }, true) =
+                (lookup, compared_ids.contains(&id))
+            {
+                payments.insert(id, (transfer, *finality));
             }
-            if !is_refused || Instant::now() < deadline {
-                candidates.push(candidate);
+            Ok::<_, delmora_client::Error>(())
+        };
+        // The next round repeats a lookup that fails.
+        let (_, markers) = tokio::join!(
+            gateway.client.visit_lookups(&keys, visit_lookup),
+            gateway.client.look_up_markers(&marker_keys)
+        );
+        for ((sequence, number), id_use) in
+            (requests.marker_lookups.iter()).zip(markers.unwrap_or_default())
+        {
+            if let Some((transfer, _)) = id_use {
+                let outcome = ClaimOutcome::from_use(&transfer);
+                (gateway.open_claims).record_outcome(transfer.as_ref().get_id(), outcome);
+                rounds.view.record_claim(*sequence, *number, outcome);
             }
         }
-        has_progress
-    }
+        let unpaid_ids = Vec::from_iter(unpaid.iter().map(|(id, _)| *id));
+        let aliases = (gateway.look_up_aliases(&unpaid_ids).await).unwrap_or_default();
+        for ((id, outcome), paid_id) in unpaid.into_iter().zip(aliases) {
+            (rounds.view).record_payment(id, paid_id.map_or(outcome, PaymentOutcome::Alias));
+        }
 
-    /// Looks up the first predecessor of each candidate, and applies its outcome. After `deadline`, it cancels an
-    /// open one, whose own timeout has passed. Returns whether any outcome was known.
-    async fn follow_predecessors(
-        &self,
-        candidates: &mut Vec<Candidate>,
-        deadline: Instant,
-    ) -> bool {
-        let gateway = &*self.gateway;
-        let find_predecessor = |(number, candidate): (usize, &Candidate)| {
-            (candidate.claims.iter().enumerate()).find_map(|(position, claim)| {
+        let (compared, uses): (Vec<_>, Vec<_>) = (requests.comparisons.iter())
+            .filter_map(|(position, id)| {
+                let (transfer, finality) = payments.get(id)?.clone();
                 Some((
-                    number,
-                    position,
-                    claim.predecessor.filter(|_| !claim.needs_binding)?,
+                    (*position, *id),
+                    (rounds.candidates[*position].index, transfer, finality),
                 ))
             })
-        };
-        let waiting = Vec::from_iter(candidates.iter().enumerate().filter_map(find_predecessor));
-        let keys = Vec::from_iter(waiting.iter().flat_map(|(number, _, predecessor)| {
-            [predecessor.id, candidates[*number].id].map(|id| gateway.build_key(id))
-        }));
-        if keys.is_empty() {
+            .unzip();
+        drop(payments);
+        if uses.is_empty() {
             return false;
         }
-        let mut lookups = (gateway.client.look_up_transfers(&keys).await)
-            .unwrap_or_default()
-            .into_iter();
-        let (mut paid, mut uses, mut open_keys) = (Vec::new(), Vec::new(), Vec::new());
-        let waiting_count = waiting.len();
-        for (number, position, predecessor) in waiting {
-            let candidate = &mut candidates[number];
-            match (lookups.next(), lookups.next()) {
-                (_, Some(Lookup::Finalized { .. } | Lookup::OtherUse { .. })) => {
-                    candidate.claims.clear()
-                }
-                (Some(Lookup::Finalized { transfer, finality }), _) => {
-                    paid.push((number, position, predecessor));
-                    uses.push((candidate.index, transfer, *finality));
-                }
-                (Some(Lookup::OtherUse { transfer, .. }), _)
-                    if let Some(Claimant { id, .. }) = Claimant::from_marker(&transfer) =>
-                {
-                    candidate.claims[position].predecessor = Some(Claimant { id, ..predecessor })
-                }
-                (
-                    Some(
-                        Lookup::OtherUse { .. }
-                        | Lookup::Cancelled { .. }
-                        | Lookup::LimitExceeded { .. }
-                        | Lookup::Expired { is_final: true },
-                    ),
-                    _,
-                ) => candidate.pass_rejected(position, predecessor),
-                _ => {
-                    let id = Uuid::from_bytes(predecessor.id).simple();
-                    let text = format!(
-                        "it waits for the outcome of the id {id}, which may be the same payment"
-                    );
-                    self.set_status(candidate.index, report_pending(text));
-                    open_keys.push(gateway.build_key(predecessor.id));
-                }
+        let comparisons = self.compare_payments(&uses).await;
+        for (((position, id), id_use), comparison) in
+            compared.into_iter().zip(&uses).zip(comparisons)
+        {
+            rounds.candidates[position]
+                .compared_payments
+                .push(ComparedPayment {
+                    id,
+                    slot: id_use.2.slot,
+                    status: comparison.report_status(id_use),
+                    comparison,
+                });
+        }
+        true
+    }
+
+    /// Reports the candidates that wait. It cancels a predecessor that it has seen open for a whole payment timeout,
+    /// since the request that claimed it has then timed out too, or its gateway has crashed.
+    async fn cancel_late_predecessors(&self, open: &mut OpenCandidates, requests: &Requests) {
+        let (gateway, now, rounds) = (&*self.gateway, Instant::now(), &open.rounds);
+        let is_open = |id: &Id| rounds.view.get_payment(id) == Some(PaymentOutcome::Open);
+        for (position, id) in requests.waits.iter().filter(|(_, id)| is_open(id)) {
+            let id = Uuid::from_bytes(*id).simple();
+            let text =
+                format!("it waits for the outcome of the id {id}, which may be the same payment");
+            self.set_status(rounds.candidates[*position].index, report_pending(text));
+        }
+        let mut late_keys = Vec::new();
+        for (id, is_predecessor) in &requests.payment_lookups {
+            if *is_predecessor && is_open(id) {
+                let open_time = *open.open_times.entry(*id).or_insert(now);
+                late_keys.extend(
+                    (now >= open_time + gateway.config.get_payment_timeout())
+                        .then(|| gateway.build_key(*id)),
+                );
             }
         }
-        let comparisons = match uses.is_empty() {
-            true => Vec::new(),
-            false => self.compare_payments(&uses).await,
-        };
-        let mut is_decided = vec![false; candidates.len()];
-        for (((number, position, predecessor), id_use), comparison) in
-            paid.into_iter().zip(&uses).zip(comparisons)
-        {
-            let candidate = &mut candidates[number];
-            let status = self.pass_paid(candidate, (position, predecessor), id_use, comparison);
-            is_decided[number] = status.is_some();
-            status
-                .into_iter()
-                .for_each(|status| self.set_status(candidate.index, status));
-        }
-        let mut is_decided = is_decided.into_iter();
-        candidates.retain(|_| is_decided.next() == Some(false));
-        if !open_keys.is_empty() && Instant::now() >= deadline {
+        if !late_keys.is_empty() {
             // The next lookup has the result.
             _ = (gateway
                 .client
-                .cancel_transfers(&open_keys, |_| &gateway.secret_key))
+                .cancel_transfers(&late_keys, |_| &gateway.secret_key))
             .await;
         }
-        open_keys.len() < waiting_count
     }
 
-    /// Applies the payment of the predecessor of claim `position`. Returns the status if nothing remains to be done.
-    fn pass_paid(
+    /// Serves `requests`. After `deadline`, it drops a candidate whose marker is refused. Returns whether the
+    /// candidates have learned anything.
+    async fn run_round(
         &self,
-        candidate: &mut Candidate,
-        (position, predecessor): (usize, Claimant),
-        (_, transfer, finality): &IdUse,
-        comparison: Comparison,
-    ) -> Option<Status> {
-        let (claim, body) = (&mut candidate.claims[position], transfer.as_ref().to_body());
-        let has_same_id = claim.has_same_id(&predecessor);
-        match comparison {
-            _ if claim.subject == Subject::Return && !has_same_id => {
-                let is_passed = |claim: &&mut Claim| {
-                    claim.subject == Subject::Return
-                        && claim
-                            .predecessor
-                            .is_some_and(|other| other.id == predecessor.id)
-                };
-                (candidate.claims.iter_mut().filter(is_passed)).for_each(Claim::advance_number);
-                (candidate.paid_returns).insert(predecessor.id, get_amount(&body));
-                candidate.check_return_limit();
-            }
-            Comparison::Equal if self.claiming_ids.contains(&predecessor.id) => {
-                let text = "another transaction of this message has the same id, and is paid";
-                candidate.reject_transaction(Reason::new(ReasonCode::Duplication, text))
-            }
-            Comparison::Equal
-                if claim.subject == Subject::Reference && !claim.own.is_part_of(&predecessor) =>
-            {
-                claim.needs_binding = true
-            }
-            Comparison::Equal => {
-                self.submit_alias(candidate.id, predecessor);
-                return Some(report_settled(&body, finality));
-            }
-            Comparison::Unknown(cause) if has_same_id => {
-                return Some(report_uncompared(finality, &cause));
-            }
-            Comparison::Unknown(cause) => {
-                return Some(report_pending(format!(
-                    "the id {} was paid in slot {} with this TxId or RtrId, date and amount. If this is a distinct payment, change that identifier. As a resend it cannot be compared: {cause}",
-                    Uuid::from_bytes(predecessor.id).simple(),
-                    finality.slot
-                )));
-            }
-            Comparison::Different if has_same_id => {
-                candidate.reject_transaction(describe_other_use(&body, finality))
-            }
-            Comparison::Different => claim.advance_number(),
+        open: &mut OpenCandidates,
+        mut requests: Requests,
+        deadline: Instant,
+    ) -> bool {
+        let (gateway, outcome_count) = (&*self.gateway, open.rounds.view.outcome_count);
+        let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
+        let mut submissions = Vec::new();
+        open.rounds
+            .submit_markers(&mut requests, |position, marker| {
+                let body = marker.build_body(
+                    gateway.member,
+                    directory.configuration.get_parameters(),
+                    now_ms,
+                );
+                let (payment_id, result) = (gateway.open_claims).submit_claim(
+                    &gateway.client,
+                    &gateway.secret_key,
+                    &body,
+                    marker.claimant,
+                );
+                submissions.push((position, marker.sequence, marker.number, result));
+                payment_id
+            });
+        let mut has_progress = false;
+        if !requests.payment_lookups.is_empty() || !requests.marker_lookups.is_empty() {
+            Box::pin(self.cancel_late_predecessors(open, &requests)).await;
+            has_progress = Box::pin(self.follow_predecessors(&mut open.rounds, &requests)).await;
         }
-        None
-    }
-
-    /// Uses the dated `id` with a marker that names the paid form. It outlasts the claims, and stops a gateway of
-    /// release 0.5.0 too. A permanent id can only be cancelled, which would reject a paid payment.
-    fn submit_alias(&self, id: [u8; 16], paid: Claimant) {
-        let (gateway, key) = (&*self.gateway, self.gateway.build_key(id));
-        if key.get_kind() == IdKind::Dated {
-            let marker = paid.build_dated_marker(key);
-            (gateway.client).submit_body_with_callback(&marker, &gateway.secret_key, drop);
-        }
-    }
-
-    /// Replaces each alias among `uses` by the payment that it names.
-    pub(super) async fn resolve_aliases(&self, uses: &mut Vec<IdUse>) {
-        let (mut indexes, mut keys) = (Vec::new(), Vec::new());
-        uses.retain(|(index, transfer, _)| {
-            let alias = Claimant::from_marker(transfer);
-            indexes.extend(alias.map(|_| *index));
-            keys.extend(alias.map(|paid| self.gateway.build_key(paid.id)));
-            alias.is_none()
-        });
-        if keys.is_empty() {
-            return;
-        }
-        let lookups = self.gateway.client.look_up_transfers(&keys).await;
-        let mut lookups = lookups.unwrap_or_default().into_iter();
-        for index in indexes {
-            match lookups.next() {
-                Some(Lookup::Finalized { transfer, finality }) => {
-                    uses.push((index, transfer, *finality))
-                }
-                _ => {
-                    let cause =
-                        "it was paid under another id, whose receipt no validator has served";
-                    self.set_status(index, report_pending(cause))
+        let mut refused_indexes = HashSet::new();
+        for (position, sequence, number, result) in submissions {
+            match result.await {
+                Ok(outcome) => open.rounds.view.record_claim(sequence, number, outcome),
+                Err(error) => {
+                    let index = open.rounds.candidates[position].index;
+                    refused_indexes.extend(
+                        (is_refusal(&error) && Instant::now() >= deadline).then_some(index),
+                    );
+                    let text = format!("the marker that claims its id is not proved: {error}");
+                    self.set_status(index, report_pending(text));
                 }
             }
         }
+        (open.rounds.candidates).retain(|candidate| !refused_indexes.contains(&candidate.index));
+        has_progress || open.rounds.view.outcome_count > outcome_count
     }
 
-    /// Waits until some of `candidates` have no claims left, and returns their plan. Returns `None` once none is
-    /// open. From `deadline` on they are cancelled instead of paid, which needs the claims too.
+    /// From `deadline` on, a transaction is cancelled instead of paid.
+    fn build_decided_plan(&self, decided: Vec<(Candidate, Decision)>, deadline: Instant) -> Plan {
+        let mut plan = Plan::default();
+        for (candidate, decision) in decided {
+            let Candidate {
+                index, id, action, ..
+            } = candidate;
+            match decision {
+                Decision::UseId(rejection) => {
+                    let action = action.and_then(|body| match rejection {
+                        Some(reason) => Err(reason),
+                        None if Instant::now() < deadline => Ok(body),
+                        None => Err(self.describe_timeout("its claim was not won in time")),
+                    });
+                    plan.add_action(index, self.gateway.build_key(id), action);
+                }
+                Decision::Resend { paid_id, status } => {
+                    plan.aliases.push((id, paid_id));
+                    self.set_status(index, status);
+                }
+                Decision::Uncompared(status) => self.set_status(index, status),
+            }
+        }
+        plan
+    }
+
+    /// Waits until some of the candidates are decided, and returns their plan. Returns `None` once none is open.
     pub(super) async fn win_claims(
         &self,
-        candidates: &mut Vec<Candidate>,
+        open: &mut OpenCandidates,
         deadline: Instant,
     ) -> Option<Plan> {
-        while !candidates.is_empty() && Instant::now() < deadline + CANCELLATION_TIMEOUT {
-            let is_ready = |candidate: &Candidate| candidate.claims.is_empty();
-            Box::pin(self.hash_values(candidates)).await;
-            let mut has_progress = self.submit_claims(candidates, deadline).await;
-            // A winner does not wait for the lookups of others, whose predecessor it can be.
-            if !candidates.iter().any(is_ready) {
-                has_progress |= Box::pin(self.follow_predecessors(candidates, deadline)).await;
-            }
-            if candidates.iter().any(is_ready) {
-                let mut plan = Plan::default();
-                for candidate in candidates.extract_if(.., |candidate| is_ready(candidate)) {
-                    let action =
-                        candidate
-                            .action
-                            .and_then(|body| match Instant::now() < deadline {
-                                true => Ok(body),
-                                false => {
-                                    Err(self.describe_timeout("its claim was not won in time"))
-                                }
-                            });
-                    plan.add_action(
-                        candidate.index,
-                        self.gateway.build_key(candidate.id),
-                        action,
-                    );
+        while !open.rounds.candidates.is_empty() && Instant::now() < deadline + CANCELLATION_TIMEOUT
+        {
+            let outcome_count = open.rounds.view.outcome_count;
+            if outcome_count > open.reserved_outcome_count {
+                let added_bytes = (outcome_count - open.reserved_outcome_count) * OUTCOME_BYTES;
+                if self.source.open_bytes.add_bytes(added_bytes).is_err() {
+                    let cause =
+                        "too many payments are open to read its predecessors; send it again";
+                    for candidate in &open.rounds.candidates {
+                        self.set_status(candidate.index, report_pending(cause));
+                    }
+                    break;
                 }
-                return Some(plan);
+                open.reserved_outcome_count = outcome_count;
             }
-            if !has_progress {
-                sleep(RETRY_DELAY).await;
+            let is_large = open.rounds.candidates.len() > MAX_INLINE_ITEM_COUNT;
+            match run_work(is_large, || open.rounds.plan_round()) {
+                Round::Decided(decided) => return Some(self.build_decided_plan(decided, deadline)),
+                Round::Blocked(requests) if !requests.values_hashes.is_empty() => {
+                    Box::pin(self.hash_values(&mut open.rounds.candidates, &requests.values_hashes))
+                        .await
+                }
+                Round::Blocked(requests) => {
+                    if !self.run_round(open, requests, deadline).await {
+                        sleep(RETRY_DELAY).await;
+                    }
+                }
             }
         }
         None

@@ -1,0 +1,550 @@
+//! Decides a transaction from the outcomes of its [claims](super::claims), without I/O.
+//!
+//! **Safety.** A transaction is paid only under its own id, and only after it has won a number in each of its
+//! sequences and has passed the winners of all lower numbers. It passes a winner that is provably rejected,
+//! withdrawn or another payment.
+//!
+//! **Liveness.** The sequences are locks in one global order, and a transaction waits in one only while it holds no
+//! later one. So no wait is circular. To take only one slot, it first submits number 0 of all its sequences at once,
+//! each on the condition that it wins the earlier ones. If it loses one, it withdraws the later ones, and
+//! continues with one sequence after another.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use delmora_iso20022::{Amount, Message, MessageKind, Reason, ReasonCode, Status};
+use delmora_types::{Hash, MemberId, Slot, TransferBody, TransferKey};
+use uuid::Uuid;
+
+use super::claims::{
+    Claim, ClaimContext, ClaimMarker, Claimant, ClaimedAmount, Id, Sequence, Subject, list_claims,
+};
+use super::comparison::Comparison;
+use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
+use crate::statuses::{describe_limit_exceeded, report_pending};
+
+/// After more distinct payments than this, a transaction leaves its sequence without a claim. That bounds the
+/// rounds of many payments that differ only in their UETRs.
+const MAX_DISTINCT_COUNT: usize = 3;
+
+/// How a transaction compares with a paid predecessor.
+pub(super) struct ComparedPayment {
+    pub id: Id,
+    pub slot: Slot,
+    pub comparison: Comparison,
+    /// The status of the transaction if its own id had paid that.
+    pub status: Status,
+}
+
+/// A transaction that has yet to win its claims.
+pub(super) struct Candidate {
+    pub index: usize,
+    pub id: Id,
+    /// Its body, or why it is cancelled.
+    pub action: Result<TransferBody, Reason>,
+    pub claims: Vec<Claim>,
+    /// For a return, what all returns of its payment may add up to.
+    pub return_limit: Option<Amount>,
+    /// [`Message::hash_values`], once it is requested.
+    pub values_hash: Option<Hash>,
+    pub compared_payments: Vec<ComparedPayment>,
+}
+
+/// What becomes of a candidate.
+#[derive(Debug)]
+pub(super) enum Decision {
+    /// Its id is used: by its action, or with a reason by a cancellation. Either reports an earlier use too.
+    UseId(Option<Reason>),
+    /// It is a resend of the payment `paid_id`.
+    Resend { paid_id: Id, status: Status },
+    /// It may be a resend, and cannot be compared.
+    Uncompared(Status),
+}
+
+/// A marker that the candidate at `position` needs.
+pub(super) struct MarkerRequest {
+    pub position: usize,
+    pub marker: ClaimMarker,
+    /// Whether a higher number serves too. The returns of one payment take their numbers at once.
+    pub is_movable: bool,
+}
+
+/// What the undecided candidates of a message need next. A position is an index among them.
+#[derive(Default)]
+pub(super) struct Requests {
+    pub markers: Vec<MarkerRequest>,
+    /// The markers to look up, by sequence and number.
+    pub marker_lookups: BTreeSet<(Sequence, usize)>,
+    /// The ids to look up, and whether each is a predecessor.
+    pub payment_lookups: BTreeMap<Id, bool>,
+    /// The position of each candidate that waits, and its first open predecessor.
+    pub waits: Vec<(usize, Id)>,
+    /// The position of each candidate that is to be compared with the payment of an id.
+    pub comparisons: Vec<(usize, Id)>,
+    /// The positions of the candidates that need their `values_hash`.
+    pub values_hashes: Vec<usize>,
+}
+
+/// Why an evaluation ends before its last claim.
+enum Interruption {
+    /// It needs the results of its requests.
+    Blocked,
+    Decided(Decision),
+}
+
+/// What is known about the id of a winner.
+#[derive(Clone, Copy)]
+enum Predecessor {
+    /// It is paid under this id.
+    Paid(Id, ClaimedAmount),
+    Rejected {
+        is_over_limit: bool,
+    },
+    Withdrawn,
+    /// The id that decides it, and whether that has been looked up.
+    Open(Id, bool),
+}
+
+/// One pass of a candidate over its claims. It keeps no state for the next.
+pub(super) struct Evaluation<'a> {
+    candidate: &'a Candidate,
+    position: usize,
+    view: &'a LedgerView,
+    /// The ids of the message's transactions that have claims.
+    sibling_ids: &'a HashSet<Id>,
+    requests: &'a mut Requests,
+    /// The first reason not to pay it. It still passes its other claims, one of which may show a paid form.
+    rejection: Option<Reason>,
+    /// The other returns of its payment that precede it in a sequence.
+    earlier_returns: Vec<(Sequence, Claimant)>,
+}
+
+fn format_id(id: Id) -> impl std::fmt::Display {
+    Uuid::from_bytes(id).simple()
+}
+
+/// Returns the time of a dated `id`.
+fn get_time_ms(id: Id) -> Option<u64> {
+    let debtor_member = MemberId(0);
+    TransferKey { debtor_member, id }.get_time_ms()
+}
+
+impl Candidate {
+    pub fn new(
+        message: &Message,
+        index: usize,
+        context: ClaimContext,
+        action: Result<TransferBody, Reason>,
+    ) -> Self {
+        let return_limit = (message.get_kind() == MessageKind::Return)
+            .then(|| message.find_return_limit(index))
+            .flatten();
+        let action = action.and_then(|body| match &return_limit {
+            Some(limit)
+                if limit.currency == body.currency && limit.amount_minor < body.amount_minor =>
+            {
+                let text = format!(
+                    "the return exceeds the original amount and CompstnAmt, {} {}",
+                    limit.currency,
+                    limit.format_decimal()
+                );
+                Err(Reason::new(ReasonCode::InvalidAmount, text))
+            }
+            _ => Ok(body),
+        });
+        Self {
+            index,
+            id: context.id,
+            action,
+            claims: list_claims(message, index, context),
+            return_limit,
+            values_hash: None,
+            compared_payments: Vec::new(),
+        }
+    }
+
+    /// Returns the decision, or adds what it needs to `requests`.
+    pub fn evaluate_claims(
+        &self,
+        position: usize,
+        (view, sibling_ids): (&LedgerView, &HashSet<Id>),
+        requests: &mut Requests,
+    ) -> Option<Decision> {
+        let is_used = match view.get_payment(&self.id) {
+            Some(PaymentOutcome::Paid(_)) => true,
+            Some(PaymentOutcome::Alias(_)) => get_time_ms(self.id).is_some(),
+            _ => false,
+        };
+        if is_used {
+            return Some(Decision::UseId(None));
+        }
+        let marker_count = requests.markers.len();
+        let mut evaluation = Evaluation {
+            candidate: self,
+            position,
+            view,
+            sibling_ids,
+            requests,
+            rejection: None,
+            earlier_returns: Vec::new(),
+        };
+        let won_count = evaluation.request_conditional_markers();
+        let result =
+            (self.claims[won_count..].iter()).try_for_each(|claim| evaluation.pass_sequence(claim));
+        let decision = match result {
+            Ok(()) => Decision::UseId(evaluation.rejection),
+            Err(Interruption::Decided(decision)) => decision,
+            Err(Interruption::Blocked) => return None,
+        };
+        // Others wait for its withdrawals.
+        (requests.markers.len() == marker_count).then_some(decision)
+    }
+}
+
+impl Evaluation<'_> {
+    fn request_marker(
+        &mut self,
+        sequence: Sequence,
+        number: usize,
+        claimant: Claimant,
+        is_movable: bool,
+    ) {
+        self.requests.markers.push(MarkerRequest {
+            position: self.position,
+            marker: ClaimMarker {
+                sequence,
+                number,
+                claimant,
+            },
+            is_movable,
+        });
+    }
+
+    /// Returns in how many leading sequences it has won number 0. After the next one, it requests each conditional
+    /// claim, or its withdrawal. A condition fails for good, so no other form of this id relies on that claim.
+    fn request_conditional_markers(&mut self) -> usize {
+        let (claims, view) = (&self.candidate.claims, self.view);
+        let is_won = |claim: &&Claim| {
+            matches!(view.get_claim(&claim.sequence, 0), Some(ClaimOutcome::Won(winner))
+                if claim.is_won_by(&winner, claim.own.condition))
+        };
+        let won_count = claims.iter().take_while(is_won).count();
+        let Some((next, later_claims)) = claims[won_count..].split_first() else {
+            return won_count;
+        };
+        let has_lost = view.get_claim(&next.sequence, 0).is_some();
+        for claim in later_claims {
+            let is_possible = match view.get_claim(&claim.sequence, 0) {
+                None if !has_lost => {
+                    self.request_marker(claim.sequence, 0, claim.own, false);
+                    continue;
+                }
+                // A submission that has failed can still take effect.
+                None => true,
+                Some(ClaimOutcome::Won(winner)) => {
+                    (winner.id, winner.condition) == (claim.own.id, claim.own.condition)
+                }
+                Some(_) => false,
+            };
+            if has_lost
+                && is_possible
+                && let Some(withdrawal) = claim.sequence.derive_withdrawal(&claim.own)
+                && view.get_claim(&withdrawal, 0).is_none()
+            {
+                self.request_marker(withdrawal, 0, Claimant::from_id(claim.own.id), false);
+            }
+        }
+        won_count
+    }
+
+    /// Returns whether `winner` is another payment than that of `claim`. No message resends its own transaction.
+    fn is_distinct(&self, claim: &Claim, winner: &Claimant) -> bool {
+        let is_sibling = claim.subject == Subject::Reference
+            && !claim.has_same_id(winner)
+            && self.sibling_ids.contains(&winner.id);
+        is_sibling || claim.is_distinct_from(winner)
+    }
+
+    /// Passes the winners of the sequence of `claim` up to its own number.
+    fn pass_sequence(&mut self, claim: &Claim) -> Result<(), Interruption> {
+        let (mut sequence, mut number, mut distinct_ids) = (claim.sequence, 0, Vec::new());
+        let (mut outcomes, first_return_index) =
+            (self.view.get_claims(&sequence), self.earlier_returns.len());
+        let is_own = |outcome: &ClaimOutcome| matches!(outcome, ClaimOutcome::Won(winner) if claim.is_won_by(winner, None));
+        while distinct_ids.len() <= MAX_DISTINCT_COUNT {
+            if claim.subject == Subject::Reference && number == 1 && sequence == claim.sequence {
+                let Some(values_hash) = self.candidate.values_hash else {
+                    self.requests.values_hashes.push(self.position);
+                    return Err(Interruption::Blocked);
+                };
+                (sequence, number) = (sequence.derive_narrow(values_hash), 0);
+                outcomes = self.view.get_claims(&sequence);
+            }
+            match outcomes.get(number).copied().flatten() {
+                None => {
+                    let is_movable =
+                        claim.subject == Subject::Return && !outcomes.iter().flatten().any(is_own);
+                    let claimant = Claimant {
+                        condition: None,
+                        ..claim.own
+                    };
+                    self.request_marker(sequence, number, claimant, is_movable);
+                    return Err(Interruption::Blocked);
+                }
+                Some(ClaimOutcome::Expired) => break,
+                Some(outcome) if is_own(&outcome) => break,
+                Some(ClaimOutcome::Won(winner)) if winner.id != claim.own.id => {
+                    let is_distinct = if self.is_distinct(claim, &winner) {
+                        true
+                    } else if claim.subject == Subject::Return && !claim.has_same_id(&winner) {
+                        self.earlier_returns.push((sequence, winner));
+                        false
+                    } else {
+                        self.pass_predecessor(claim, sequence, winner)?
+                    };
+                    if is_distinct && !distinct_ids.contains(&winner.id) {
+                        distinct_ids.push(winner.id);
+                    }
+                }
+                Some(_) => {}
+            }
+            number += 1;
+        }
+        match self.earlier_returns.len() > first_return_index {
+            true => self.check_return_limit(claim.own.amount, first_return_index),
+            false => Ok(()),
+        }
+    }
+
+    fn find_predecessor(&self, sequence: Sequence, winner: &Claimant) -> Predecessor {
+        let id = match self.view.get_payment(&winner.id) {
+            Some(PaymentOutcome::Alias(paid_id)) => paid_id,
+            _ => winner.id,
+        };
+        let is_withdrawn = || {
+            (sequence.derive_withdrawal(winner)).is_some_and(|withdrawal| {
+                matches!(
+                    self.view.get_claim(&withdrawal, 0),
+                    Some(ClaimOutcome::Won(_))
+                )
+            })
+        };
+        match self.view.get_payment(&id) {
+            Some(PaymentOutcome::Paid(amount)) => Predecessor::Paid(id, amount),
+            None | Some(PaymentOutcome::Open) if is_withdrawn() => Predecessor::Withdrawn,
+            outcome @ (None | Some(PaymentOutcome::Open)) => {
+                Predecessor::Open(id, outcome.is_some())
+            }
+            outcome => Predecessor::Rejected {
+                is_over_limit: outcome == Some(PaymentOutcome::LimitExceeded),
+            },
+        }
+    }
+
+    /// Requests the outcome of `id`, which decides `winner`.
+    fn request_lookup(&mut self, sequence: Sequence, winner: &Claimant, id: Id) {
+        let requests = &mut *self.requests;
+        requests.payment_lookups.insert(id, true);
+        (requests.marker_lookups).extend(
+            sequence
+                .derive_withdrawal(winner)
+                .map(|withdrawal| (withdrawal, 0)),
+        );
+        if requests
+            .waits
+            .last()
+            .is_none_or(|(position, _)| *position != self.position)
+        {
+            requests.waits.push((self.position, id));
+            requests
+                .payment_lookups
+                .entry(self.candidate.id)
+                .or_insert(false);
+        }
+    }
+
+    /// The cancellation of another spelling does not state its cause, which this form may find too.
+    fn has_specific_rejection(&self) -> bool {
+        (self.rejection.as_ref()).is_some_and(|reason| reason.code != ReasonCode::Cancelled)
+    }
+
+    fn reject_transaction(&mut self, reason: Reason) {
+        if !self.has_specific_rejection() {
+            self.rejection = Some(reason);
+        }
+    }
+
+    /// Passes `winner`, which may be the same payment. Returns whether a binding shows that it is not.
+    fn pass_predecessor(
+        &mut self,
+        claim: &Claim,
+        sequence: Sequence,
+        winner: Claimant,
+    ) -> Result<bool, Interruption> {
+        let id = match self.find_predecessor(sequence, &winner) {
+            Predecessor::Withdrawn => return Ok(false),
+            Predecessor::Rejected { is_over_limit } => {
+                self.share_rejection(claim, &winner, is_over_limit);
+                return Ok(false);
+            }
+            Predecessor::Open(id, _) => {
+                self.request_lookup(sequence, &winner, id);
+                id
+            }
+            Predecessor::Paid(id, _) => id,
+        };
+        let Some(paid) = (self.candidate.compared_payments.iter()).find(|paid| paid.id == id)
+        else {
+            self.requests.comparisons.push((self.position, id));
+            self.requests.payment_lookups.entry(id).or_insert(false);
+            return Err(Interruption::Blocked);
+        };
+        let decision = match (&paid.comparison, &paid.status) {
+            (Comparison::Equal, _) if self.sibling_ids.contains(&id) => {
+                let text = "another transaction of this message has the same id, and is paid";
+                self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
+                return Ok(false);
+            }
+            (Comparison::Equal, status) => {
+                if claim.subject == Subject::Reference
+                    && !self.win_bindings(claim, Claimant { id, ..winner })?
+                {
+                    return Ok(true);
+                }
+                let status = status.clone();
+                Decision::Resend {
+                    paid_id: id,
+                    status,
+                }
+            }
+            (Comparison::Unknown(_), status) if claim.has_same_id(&winner) => {
+                Decision::Uncompared(status.clone())
+            }
+            (Comparison::Unknown(cause), _) => Decision::Uncompared(report_pending(format!(
+                "the id {} was paid in slot {} with this TxId or RtrId, date and amount. If this is a distinct payment, change that identifier. As a resend it cannot be compared: {cause}",
+                format_id(id),
+                paid.slot
+            ))),
+            (Comparison::Different, Status::Rejected(reason)) if claim.has_same_id(&winner) => {
+                self.reject_transaction(reason.clone());
+                return Ok(false);
+            }
+            (Comparison::Different, _) => return Ok(false),
+        };
+        Err(Interruption::Decided(decision))
+    }
+
+    /// Rejects the transaction if the rejected `winner` is its id in another spelling.
+    fn share_rejection(&mut self, claim: &Claim, winner: &Claimant, is_over_limit: bool) {
+        if claim.subject == Subject::Uetr
+            || winner.form != claim.own.form
+            || get_time_ms(claim.own.id) != get_time_ms(winner.id)
+        {
+            return;
+        }
+        let text = format!(
+            "the id was rejected in another spelling, as {}",
+            format_id(winner.id)
+        );
+        self.reject_transaction(match is_over_limit {
+            true => describe_limit_exceeded(),
+            false => Reason::new(ReasonCode::Cancelled, text),
+        });
+    }
+
+    /// Returns whether this form supplies the identifiers that the equal form `paid` lacks, or another one has.
+    fn win_bindings(&mut self, claim: &Claim, mut paid: Claimant) -> Result<bool, Interruption> {
+        while !claim.own.is_part_of(&paid) {
+            let sequence = claim.sequence.derive_binding(&paid);
+            match self.view.get_claim(&sequence, 0) {
+                Some(ClaimOutcome::Won(winner)) if winner.id == claim.own.id => break,
+                Some(ClaimOutcome::Won(winner)) if self.is_distinct(claim, &winner) => {
+                    return Ok(false);
+                }
+                Some(ClaimOutcome::Won(winner)) if winner.form != paid.form => {
+                    paid.form = winner.form
+                }
+                Some(_) => break,
+                None => {
+                    let claimant = Claimant {
+                        condition: None,
+                        ..claim.own
+                    };
+                    self.request_marker(sequence, 0, claimant, false);
+                    return Err(Interruption::Blocked);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Rejects a return of the amount `own` unless its limit covers the earlier returns too. An open one counts with
+    /// the amount of its claim. It waits only for those from `first_index` on, which are of the present sequence. One
+    /// of an earlier sequence has been covered there, and if it follows in this one, it counts this return.
+    fn check_return_limit(
+        &mut self,
+        own: ClaimedAmount,
+        first_index: usize,
+    ) -> Result<(), Interruption> {
+        if self.has_specific_rejection() || self.candidate.action.is_err() {
+            return Ok(());
+        }
+        let limit = (self.candidate.return_limit.as_ref()).map(ClaimedAmount::from);
+        let is_covered = |amounts: &HashMap<Id, ClaimedAmount>| {
+            let sum_minor: u128 = (amounts.values().chain([&own]))
+                .map(|amount| u128::from(amount.amount_minor))
+                .sum();
+            amounts.is_empty()
+                || limit.is_some_and(|limit| {
+                    sum_minor <= limit.amount_minor.into()
+                        && (amounts.values().chain([&own]))
+                            .all(|amount| amount.currency == limit.currency)
+                })
+        };
+        let (mut amounts, mut open_returns) = (HashMap::new(), Vec::new());
+        for (index, (sequence, winner)) in self.earlier_returns.iter().enumerate() {
+            match self.find_predecessor(*sequence, winner) {
+                // A permanent id with an alias can still pay other content.
+                Predecessor::Paid(id, amount) if id != winner.id && amount != winner.amount => {
+                    _ = amounts.insert(winner.id, winner.amount)
+                }
+                Predecessor::Paid(id, amount) => _ = amounts.insert(id, amount),
+                Predecessor::Open(id, is_looked_up) => {
+                    open_returns.push((index, id, index >= first_index || !is_looked_up))
+                }
+                Predecessor::Rejected { .. } | Predecessor::Withdrawn => {}
+            }
+        }
+        if is_covered(&amounts) {
+            for (index, id, _) in &open_returns {
+                let claimed = self.earlier_returns[*index].1.amount;
+                let amount = amounts.entry(*id).or_insert(claimed);
+                amount.amount_minor = amount.amount_minor.max(claimed.amount_minor);
+                if amount.currency != claimed.currency {
+                    amount.currency = [0; 3];
+                }
+            }
+            if is_covered(&amounts) || !open_returns.iter().any(|(_, _, can_wait)| *can_wait) {
+                return Ok(());
+            }
+            for (index, id, _) in open_returns {
+                let (sequence, winner) = self.earlier_returns[index];
+                self.request_lookup(sequence, &winner, id);
+            }
+            return Err(Interruption::Blocked);
+        }
+        let (id, amount) = (amounts.iter().min_by_key(|(id, _)| *id))
+            .expect("no other return leaves the limit covered");
+        let amount = Amount {
+            amount_minor: amount.amount_minor,
+            currency: String::from_utf8_lossy(&amount.currency).into(),
+        };
+        let text = format!(
+            "the return {} of this payment has paid {} {}; a further one must state an OrgnlIntrBkSttlmAmt that covers all",
+            format_id(*id),
+            amount.currency,
+            amount.format_decimal()
+        );
+        self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
+        Ok(())
+    }
+}

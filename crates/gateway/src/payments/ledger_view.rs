@@ -1,0 +1,72 @@
+//! What the transactions of one message have learned about the ledger. All of it is proved, except `Open`.
+
+use std::collections::HashMap;
+
+use delmora_types::Transfer;
+
+use super::claims::{Claimant, ClaimedAmount, Id, Sequence};
+
+/// What provably became of the id of a claim.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum ClaimOutcome {
+    Won(Claimant),
+    /// A body that is no claim has used it.
+    OtherUse,
+    /// Its range has ended, and nobody has won it.
+    Expired,
+}
+
+impl ClaimOutcome {
+    pub fn from_use(transfer: &Transfer) -> Self {
+        Claimant::from_marker(transfer).map_or(Self::OtherUse, Self::Won)
+    }
+}
+
+/// The result of the last lookup of a payment's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PaymentOutcome {
+    Paid(ClaimedAmount),
+    /// It is a resend of the payment with this id.
+    Alias(Id),
+    LimitExceeded,
+    /// It is cancelled, has expired or is used by a marker.
+    Rejected,
+    Open,
+}
+
+#[derive(Default)]
+pub(super) struct LedgerView {
+    claims: HashMap<Sequence, Vec<Option<ClaimOutcome>>>,
+    payments: HashMap<Id, PaymentOutcome>,
+    /// The number of proved outcomes.
+    pub outcome_count: usize,
+}
+
+impl LedgerView {
+    /// Returns the outcomes of `sequence` by number.
+    pub fn get_claims(&self, sequence: &Sequence) -> &[Option<ClaimOutcome>] {
+        self.claims.get(sequence).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get_claim(&self, sequence: &Sequence, number: usize) -> Option<ClaimOutcome> {
+        *self.get_claims(sequence).get(number)?
+    }
+
+    pub fn record_claim(&mut self, sequence: Sequence, number: usize, outcome: ClaimOutcome) {
+        let outcomes = (self.claims.entry(sequence)).or_insert_with(|| vec![None]);
+        outcomes.resize(outcomes.len().max(number + 1), None);
+        self.outcome_count += usize::from(outcomes[number].replace(outcome).is_none());
+    }
+
+    /// Returns `None` if `id` has not been looked up.
+    pub fn get_payment(&self, id: &Id) -> Option<PaymentOutcome> {
+        self.payments.get(id).copied()
+    }
+
+    pub fn record_payment(&mut self, id: Id, outcome: PaymentOutcome) {
+        if matches!(self.get_payment(&id), None | Some(PaymentOutcome::Open)) {
+            self.payments.insert(id, outcome);
+            self.outcome_count += usize::from(outcome != PaymentOutcome::Open);
+        }
+    }
+}

@@ -1,0 +1,7 @@
+# KB835: only about 25 partial returns of one payment were paid at once
+
+- **Found by** a model tester of the [claims](../gateway-claims.md). Release 0.5.0 paid all, and checked no sum.
+- **Cause.** All returns competed for one number, and each waited for the outcome of the one before it.
+- **Fix.** A claim states its amount, so a return passes open ones while the limit covers them all. The returns of one gateway take consecutive numbers in one round. The gateway keeps its recent winners, and reads ahead for others'.
+- **Tests.** `many_partial_returns_take_few_blocks` counts blocks. `test_many_partial_returns_of_one_payment_are_paid_within_the_timeout` was an expected failure with 20 returns in 2 s, and now has 200 in the default 20 s.
+- **Cost.** A dated claim of a return has 80 more bytes. Each return reads all earlier claims of its payment, so the work of `n` returns grows with `n²`.
