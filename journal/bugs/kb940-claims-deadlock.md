@@ -1,11 +1,11 @@
 # KB940 to KB942: two forms of one payment cancelled each other
 
-- **Found by** CI, in `test_generated.py[dated]` on a loaded machine (KB940), and by a model that read the claims for the same mistake. No release had them.
+- **Found by** CI, in `test_generated.py[dated]` on a loaded machine (KB940), and by a model that read the claims for the same mistake. A model tester found KB940, as two partial returns with different identifiers in one message, and KB941 independently. No release had them.
 
 | Id | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
-| KB940 | A return that nobody had cancelled was `RJCT DS02` in every form | Its spellings `TX 206` and `TX  206` reached one gateway at once. Each submitted two claims in parallel, and each won one. They waited for each other until the timeout cancelled both. Any two transactions with two common claims could do that, so also the two epochs of a UETR | The sequences of claims are locks in one order. Number 0 of all is still submitted at once, but each claim is conditional on the earlier ones, and a loser withdraws the later ones before others need to wait | `test_two_spellings_that_each_win_one_claim_are_paid_once`, `claim_model` |
-| KB941 | With permanent ids, a second return got `AB03` after 20 s instead of `AM05`, and cancelled the id of a paid one | A return that had gained its UETR held that UETR's claim. It was recognized as a resend, so its id was never used, and its successor waited for it | A permanent id gets an alias too, in a separate marker | `test_a_return_counts_one_that_was_recognized_as_a_resend` |
+| KB940 | A return that nobody had cancelled was `RJCT DS02` in every form | Its spellings `TX 206` and `TX  206` reached one gateway at once. Each submitted two claims in parallel, and each won one. They waited for each other until the timeout cancelled both. Any two transactions with two common claims could do that, so also the two epochs of a UETR | The sequences of claims are locks in one order. Number 0 of all is still submitted at once, but each claim is conditional on the earlier ones, and a loser withdraws the later ones before others need to wait | `test_two_spellings_that_each_win_one_claim_are_paid_once`, `test_partial_returns_with_different_identifiers_are_paid_together`, `claim_model` |
+| KB941 | With permanent ids, a second return got `AB03` after 20 s instead of `AM05`, and cancelled the id of a paid one. A third was then paid beyond the limit | A return that had gained its UETR held that UETR's claim. It was recognized as a resend, so its id was never used, and its successor waited for it | Every recognized resend proves an alias, a separate marker, before its `ACSC` | `test_a_return_counts_one_that_was_recognized_as_a_resend` |
 | KB942 | From the code, not seen in a run: a form could get `DS02` within its timeout, for a payment over the cap, or `AM05` although another form was paid | A waiting form cancelled its predecessor at its own deadline, which can be the earlier one. Every shared rejection was `DS02`. A rejection skipped the remaining claims | It cancels a predecessor only after seeing it open for a whole timeout. It shares `AM04`. A rejected form passes all its claims | `racing_forms_get_one_status_despite_errors_and_caps`; the first has no test of its own |
 
 The date, the network id and the order of a block's transfers were not the cause. Both new Python tests fail on the earlier build, the first with `DS02` as in CI.

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 import pytest
 
-from iso_messages import generate_uetr, post_message
+from iso_messages import build_pacs028, generate_uetr, post_message
 from known_bugs import KnownBugError, assert_result
-from network import Network, send_request, start_network, wait_until
+from network import Network, run_delmora, send_request, start_network, wait_until
 from plain_messages import get_date, wrap_text, write_message, write_return, write_transfer
 
 PAID = "ACSC"
@@ -281,6 +281,45 @@ def test_a_return_counts_one_that_was_recognized_as_a_resend(bank: Bank) -> None
     forms = [write_return(original, uetr[:8], "1.00", "1.00") for original in (None, uetr)]
     assert bank.send_each(*forms, write_return(uetr, "SECOND", "1.00", "1.00")) == [PAID, PAID, "RJCT AM05"]
     assert bank.list_new_amounts() == [100]
+
+
+def test_a_payment_may_lose_its_uetr_after_many_rejected_attempts(bank: Bank) -> None:
+    attempts = [write_transfer(generate_uetr(), "ATTEMPTS") for _ in range(12)]
+    assert post_message(bank.urls[0], write_message(*attempts[1:]), "/cancellations") == ["RJCT DS02"] * 11
+    assert bank.send_each(attempts[0], write_transfer(None, "ATTEMPTS")) == [PAID] * 2
+    assert bank.list_new_amounts() == [100]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_batch_with_both_forms_of_a_recognized_resend_pays_nothing(bank: Bank, step: int) -> None:
+    forms = [write_transfer(uetr, f"REPLAY{step}") for uetr in (generate_uetr(), None)][::step]
+    assert bank.send_each(*forms) == [PAID] * 2
+    assert post_message(bank.urls[0], write_message(*forms)) == [PAID] * 2
+    assert bank.list_new_amounts() == [100]
+
+
+def test_partial_returns_with_different_identifiers_are_paid_together(bank: Bank) -> None:
+    ids = wrap_text("OrgnlTxId", "MIXED")
+    returns = [write_return(generate_uetr(), "MIXED1", "3", "10", ids), write_return(None, "MIXED2", "2", "10", ids)]
+    assert post_message(bank.urls[0], write_message(*returns)) == [PAID] * 2
+    assert sorted(bank.list_new_amounts()) == [200, 300]
+
+
+def test_a_status_request_does_not_reject_a_cancelled_form_of_a_paid_payment(network: Network) -> None:
+    bank = Bank(network, [network.add_gateway(0, dated_ids_from=get_date(-1)).url])
+    uetr = generate_uetr()
+    forms = [write_transfer(uetr, date=get_date(-1)), write_transfer(uetr, name="Other"), write_transfer(uetr)]
+    assert bank.send_each(*forms) == [PAID, "RJCT AM05", PAID]
+    request = wrap_text("OrgnlUETR", uetr) + wrap_text("OrgnlTxRef/IntrBkSttlmDt", get_date())
+    assert post_message(bank.urls[0], build_pacs028(request)) == ["PDNG NARR"]
+
+    # This date has permanent ids.
+    uetr = generate_uetr()
+    forms = [write_transfer(form_uetr, "TX-1", date=get_date(-2)) for form_uetr in (None, uetr)]
+    assert bank.send_each(*forms) == [PAID] * 2
+    assert "cancelled" in run_delmora("transfer", "cancel", *network.options, "--ledger-ids", "--id", uetr)
+    request = wrap_text("OrgnlUETR", uetr) + wrap_text("OrgnlTxRef/IntrBkSttlmDt", get_date(-2))
+    assert post_message(bank.urls[0], build_pacs028(request)) == ["PDNG NARR"]
 
 
 def test_two_spellings_that_each_win_one_claim_are_paid_once(tmp_path_factory: pytest.TempPathFactory) -> None:

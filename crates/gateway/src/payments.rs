@@ -248,12 +248,7 @@ impl OpenMessage {
         };
         let pay_all =
             async { cancel_all(self.submit_bodies(plan.submissions, deadline).await).await };
-        let submit_aliases = async {
-            if !plan.aliases.is_empty() {
-                Box::pin(self.submit_aliases(plan.aliases, deadline)).await;
-            }
-        };
-        tokio::join!(pay_all, cancel_all(plan.cancellations), submit_aliases);
+        tokio::join!(pay_all, cancel_all(plan.cancellations));
     }
 }
 

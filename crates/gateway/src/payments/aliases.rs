@@ -1,71 +1,38 @@
-//! Records that the id of a recognized resend stands for the id that was paid.
-//!
-//! An *alias* outlasts the claims, and decides the resend's claims for those that wait for them. A dated id holds its
-//! alias itself, which stops a gateway of release 0.5.0 too. A permanent id cannot, so its alias is a separate marker.
+//! Reads the *aliases* of ids: markers that name the id that was paid instead.
 
 use delmora_client::{Error, Lookup};
 use delmora_types::IdKind;
-use delmora_types::clock::get_unix_time_ms;
-use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
 
-use super::claims::{ClaimMarker, Claimant, Id, Sequence};
+use super::claims::{Claimant, Id, Sequence};
 use super::comparison::IdUse;
-use super::open_claims::is_refusal;
-use super::plan::{OpenMessage, RETRY_DELAY};
+use super::plan::OpenMessage;
 use crate::gateway::Gateway;
 use crate::statuses::report_pending;
 
 impl Gateway {
-    /// Returns the id that was paid instead of each of `ids`, as far as a separate marker proves it.
-    pub(super) async fn look_up_aliases(&self, ids: &[Id]) -> Result<Vec<Option<Id>>, Error> {
-        let is_permanent = |id: &Id| self.build_key(*id).get_kind() != IdKind::Dated;
+    /// Returns the id that was paid instead of each of `ids`, if its alias is found.
+    pub(crate) async fn look_up_aliases(&self, ids: &[Id]) -> Result<Vec<Option<Id>>, Error> {
         let keys = Vec::from_iter(
-            (ids.iter().filter(|id| is_permanent(id)))
-                .map(|id| self.build_key(Sequence::for_alias(*id).derive_marker_id(0))),
+            (ids.iter()).map(|id| self.build_key(Sequence::for_alias(*id).derive_marker_id(0))),
         );
-        let mut uses = self.client.look_up_markers(&keys).await?.into_iter();
-        Ok(Vec::from_iter(ids.iter().map(|id| {
-            let (transfer, _) = is_permanent(id).then(|| uses.next())???;
-            Some(Claimant::from_marker(&transfer)?.id)
+        let uses = self.client.look_up_markers(&keys).await?;
+        Ok(Vec::from_iter(ids.iter().zip(uses).map(|(id, id_use)| {
+            Some(Claimant::from_marker(&id_use?.0)?.id).filter(|paid_id| paid_id != id)
         })))
+    }
+
+    /// Uses `id`, if it is dated, with a copy of its alias. That outlasts the claims, and stops a gateway of release
+    /// 0.5.0 too. A permanent id can only be cancelled, which would reject a paid payment.
+    pub(super) fn use_dated_id(&self, id: Id, paid_id: Id) {
+        let key = self.build_key(id);
+        if key.get_kind() == IdKind::Dated {
+            let marker = Claimant::from_id(paid_id).build_dated_marker(key);
+            (self.client).submit_body_with_callback(&marker, &self.secret_key, drop);
+        }
     }
 }
 
 impl OpenMessage {
-    /// Submits the alias of each pair of an id and a paid id, until it is proved, refused or `deadline` passes.
-    pub(super) async fn submit_aliases(&self, mut aliases: Vec<(Id, Id)>, deadline: Instant) {
-        let gateway = &*self.gateway;
-        loop {
-            let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
-            let results = join_all(aliases.iter().map(|(id, paid_id)| {
-                let (key, claimant) = (gateway.build_key(*id), Claimant::from_id(*paid_id));
-                let body = match key.get_kind() {
-                    IdKind::Dated => claimant.build_dated_marker(key),
-                    _ => ClaimMarker {
-                        sequence: Sequence::for_alias(*id),
-                        number: 0,
-                        claimant,
-                    }
-                    .build_body(
-                        gateway.member,
-                        directory.configuration.get_parameters(),
-                        now_ms,
-                    ),
-                };
-                (gateway.open_claims)
-                    .submit_claim(&gateway.client, &gateway.secret_key, &body, claimant)
-                    .1
-            }));
-            let mut results = results.await.into_iter();
-            aliases.retain(|_| matches!(results.next(), Some(Err(error)) if !is_refusal(&error)));
-            if aliases.is_empty() || Instant::now() >= deadline {
-                return;
-            }
-            sleep(RETRY_DELAY).await;
-        }
-    }
-
     /// Replaces each alias among `uses` by the payment that it names.
     pub(super) async fn resolve_aliases(&self, uses: &mut Vec<IdUse>) {
         let (mut indexes, mut keys) = (Vec::new(), Vec::new());

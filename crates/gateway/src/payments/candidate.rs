@@ -12,18 +12,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use delmora_iso20022::{Amount, Message, MessageKind, Reason, ReasonCode, Status};
-use delmora_types::{Hash, MemberId, Slot, TransferBody, TransferKey};
+use delmora_types::{Hash, Slot, TransferBody};
 use uuid::Uuid;
 
 use super::claims::{
-    Claim, ClaimContext, ClaimMarker, Claimant, ClaimedAmount, Id, Sequence, Subject, list_claims,
+    Claim, ClaimContext, ClaimMarker, Claimant, ClaimedAmount, Id, Sequence, Subject, get_time_ms,
+    list_claims,
 };
 use super::comparison::Comparison;
 use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
 use crate::statuses::{describe_limit_exceeded, report_pending};
 
-/// After more distinct payments than this, a transaction leaves its sequence without a claim. That bounds the
-/// rounds of many payments that differ only in their UETRs.
+/// After more distinct payments than this, one of which is paid, a transaction leaves its sequence without a claim.
+/// That bounds the rounds of many payments that differ only in their UETRs. A form without one matches the paid one.
 const MAX_DISTINCT_COUNT: usize = 3;
 
 /// How a transaction compares with a paid predecessor.
@@ -54,7 +55,7 @@ pub(super) struct Candidate {
 pub(super) enum Decision {
     /// Its id is used: by its action, or with a reason by a cancellation. Either reports an earlier use too.
     UseId(Option<Reason>),
-    /// It is a resend of the payment `paid_id`.
+    /// It is a resend of the payment `paid_id`, and its alias is proved.
     Resend { paid_id: Id, status: Status },
     /// It may be a resend, and cannot be compared.
     Uncompared(Status),
@@ -114,18 +115,16 @@ pub(super) struct Evaluation<'a> {
     requests: &'a mut Requests,
     /// The first reason not to pay it. It still passes its other claims, one of which may show a paid form.
     rejection: Option<Reason>,
+    /// The paid id that is its own in another spelling or date, if it is rejected for that.
+    paid_id: Option<Id>,
+    /// Whether it has passed a transaction of its message that it would otherwise take for its first form.
+    has_passed_sibling: bool,
     /// The other returns of its payment that precede it in a sequence.
     earlier_returns: Vec<(Sequence, Claimant)>,
 }
 
 fn format_id(id: Id) -> impl std::fmt::Display {
     Uuid::from_bytes(id).simple()
-}
-
-/// Returns the time of a dated `id`.
-fn get_time_ms(id: Id) -> Option<u64> {
-    let debtor_member = MemberId(0);
-    TransferKey { debtor_member, id }.get_time_ms()
 }
 
 impl Candidate {
@@ -169,12 +168,7 @@ impl Candidate {
         (view, sibling_ids): (&LedgerView, &HashSet<Id>),
         requests: &mut Requests,
     ) -> Option<Decision> {
-        let is_used = match view.get_payment(&self.id) {
-            Some(PaymentOutcome::Paid(_)) => true,
-            Some(PaymentOutcome::Alias(_)) => get_time_ms(self.id).is_some(),
-            _ => false,
-        };
-        if is_used {
+        if let Some(PaymentOutcome::Paid(_)) = view.get_payment(&self.id) {
             return Some(Decision::UseId(None));
         }
         let marker_count = requests.markers.len();
@@ -185,12 +179,14 @@ impl Candidate {
             sibling_ids,
             requests,
             rejection: None,
+            paid_id: None,
+            has_passed_sibling: false,
             earlier_returns: Vec::new(),
         };
         let won_count = evaluation.request_conditional_markers();
         let result =
             (self.claims[won_count..].iter()).try_for_each(|claim| evaluation.pass_sequence(claim));
-        let decision = match result {
+        let decision = match result.and_then(|()| evaluation.settle_alias()) {
             Ok(()) => Decision::UseId(evaluation.rejection),
             Err(Interruption::Decided(decision)) => decision,
             Err(Interruption::Blocked) => return None,
@@ -200,7 +196,7 @@ impl Candidate {
     }
 }
 
-impl Evaluation<'_> {
+impl<'a> Evaluation<'a> {
     fn request_marker(
         &mut self,
         sequence: Sequence,
@@ -257,11 +253,66 @@ impl Evaluation<'_> {
     }
 
     /// Returns whether `winner` is another payment than that of `claim`. No message resends its own transaction.
-    fn is_distinct(&self, claim: &Claim, winner: &Claimant) -> bool {
+    fn is_distinct(&mut self, claim: &Claim, winner: &Claimant) -> bool {
+        if claim.is_distinct_from(winner) {
+            return true;
+        }
         let is_sibling = claim.subject == Subject::Reference
             && !claim.has_same_id(winner)
             && self.sibling_ids.contains(&winner.id);
-        is_sibling || claim.is_distinct_from(winner)
+        self.has_passed_sibling |= is_sibling;
+        is_sibling
+    }
+
+    /// Submits the alias that names `id`. Returns the id that the winning one names.
+    fn claim_alias(&mut self, id: Id) -> Result<Id, Interruption> {
+        let sequence = Sequence::for_alias(self.candidate.id);
+        match self.view.get_claim(&sequence, 0) {
+            Some(ClaimOutcome::Won(winner)) => Ok(winner.id),
+            Some(_) => Ok(id),
+            None => {
+                self.request_marker(sequence, 0, Claimant::from_id(id), false);
+                Err(Interruption::Blocked)
+            }
+        }
+    }
+
+    /// Precedes the use of its own id. A cancellation then does not hide that the id is paid in another form, and
+    /// a sibling is not paid if an earlier message has shown it to be a resend.
+    fn settle_alias(&mut self) -> Result<(), Interruption> {
+        let own_id = self.candidate.id;
+        if let Some(paid_id) = self.paid_id {
+            return self.claim_alias(paid_id).map(drop);
+        }
+        if !self.has_passed_sibling {
+            return Ok(());
+        }
+        let paid_id = self.claim_alias(own_id)?;
+        if paid_id == own_id {
+            return Ok(());
+        }
+        Err(Interruption::Decided(
+            match self.get_compared_payment(paid_id)?.status.clone() {
+                status @ Status::Settled(_) => Decision::Resend { paid_id, status },
+                Status::Rejected(reason) => Decision::UseId(Some(reason)),
+                status @ Status::Pending(_) => Decision::Uncompared(status),
+            },
+        ))
+    }
+
+    /// Returns whether one of `distinct_ids` is paid, after one lookup of each.
+    fn has_paid_id(&mut self, distinct_ids: &[Id]) -> Result<bool, Interruption> {
+        let outcomes = distinct_ids.iter().map(|id| self.view.get_payment(id));
+        if (outcomes.clone()).any(|outcome| matches!(outcome, Some(PaymentOutcome::Paid(_)))) {
+            return Ok(true);
+        }
+        let mut result = Ok(false);
+        for (id, _) in (distinct_ids.iter().zip(outcomes)).filter(|(_, outcome)| outcome.is_none())
+        {
+            self.requests.payment_lookups.entry(*id).or_insert(false);
+            result = Err(Interruption::Blocked);
+        }
+        result
     }
 
     /// Passes the winners of the sequence of `claim` up to its own number.
@@ -270,7 +321,7 @@ impl Evaluation<'_> {
         let (mut outcomes, first_return_index) =
             (self.view.get_claims(&sequence), self.earlier_returns.len());
         let is_own = |outcome: &ClaimOutcome| matches!(outcome, ClaimOutcome::Won(winner) if claim.is_won_by(winner, None));
-        while distinct_ids.len() <= MAX_DISTINCT_COUNT {
+        loop {
             if claim.subject == Subject::Reference && number == 1 && sequence == claim.sequence {
                 let Some(values_hash) = self.candidate.values_hash else {
                     self.requests.values_hashes.push(self.position);
@@ -278,11 +329,16 @@ impl Evaluation<'_> {
                 };
                 (sequence, number) = (sequence.derive_narrow(values_hash), 0);
                 outcomes = self.view.get_claims(&sequence);
+                distinct_ids.clear();
             }
             match outcomes.get(number).copied().flatten() {
                 None => {
-                    let is_movable =
-                        claim.subject == Subject::Return && !outcomes.iter().flatten().any(is_own);
+                    let is_crowded = distinct_ids.len() > MAX_DISTINCT_COUNT;
+                    if is_crowded && self.has_paid_id(&distinct_ids)? {
+                        break;
+                    }
+                    let is_movable = (is_crowded || claim.subject == Subject::Return)
+                        && !outcomes.iter().flatten().any(is_own);
                     let claimant = Claimant {
                         condition: None,
                         ..claim.own
@@ -293,16 +349,13 @@ impl Evaluation<'_> {
                 Some(ClaimOutcome::Expired) => break,
                 Some(outcome) if is_own(&outcome) => break,
                 Some(ClaimOutcome::Won(winner)) if winner.id != claim.own.id => {
-                    let is_distinct = if self.is_distinct(claim, &winner) {
-                        true
+                    if self.is_distinct(claim, &winner) {
+                        // A sibling does not count, since a resend of this form may pass it.
+                        distinct_ids.extend(claim.is_distinct_from(&winner).then_some(winner.id));
                     } else if claim.subject == Subject::Return && !claim.has_same_id(&winner) {
                         self.earlier_returns.push((sequence, winner));
-                        false
                     } else {
-                        self.pass_predecessor(claim, sequence, winner)?
-                    };
-                    if is_distinct && !distinct_ids.contains(&winner.id) {
-                        distinct_ids.push(winner.id);
+                        self.pass_predecessor(claim, sequence, winner)?;
                     }
                 }
                 Some(_) => {}
@@ -317,8 +370,9 @@ impl Evaluation<'_> {
 
     fn find_predecessor(&self, sequence: Sequence, winner: &Claimant) -> Predecessor {
         let id = match self.view.get_payment(&winner.id) {
-            Some(PaymentOutcome::Alias(paid_id)) => paid_id,
-            _ => winner.id,
+            None => return Predecessor::Open(winner.id, false),
+            Some(PaymentOutcome::Paid(_)) => winner.id,
+            Some(_) => self.view.get_alias(winner.id).unwrap_or(winner.id),
         };
         let is_withdrawn = || {
             (sequence.derive_withdrawal(winner)).is_some_and(|withdrawal| {
@@ -343,7 +397,9 @@ impl Evaluation<'_> {
     /// Requests the outcome of `id`, which decides `winner`.
     fn request_lookup(&mut self, sequence: Sequence, winner: &Claimant, id: Id) {
         let requests = &mut *self.requests;
-        requests.payment_lookups.insert(id, true);
+        if requests.payment_lookups.insert(id, true) != Some(true) {
+            requests.marker_lookups.insert((Sequence::for_alias(id), 0));
+        }
         (requests.marker_lookups).extend(
             sequence
                 .derive_withdrawal(winner)
@@ -373,18 +429,27 @@ impl Evaluation<'_> {
         }
     }
 
-    /// Passes `winner`, which may be the same payment. Returns whether a binding shows that it is not.
+    fn get_compared_payment(&mut self, id: Id) -> Result<&'a ComparedPayment, Interruption> {
+        let paid = (self.candidate.compared_payments.iter()).find(|paid| paid.id == id);
+        paid.ok_or_else(|| {
+            self.requests.comparisons.push((self.position, id));
+            self.requests.payment_lookups.entry(id).or_insert(false);
+            Interruption::Blocked
+        })
+    }
+
+    /// Passes `winner`, which may be the same payment.
     fn pass_predecessor(
         &mut self,
         claim: &Claim,
         sequence: Sequence,
         winner: Claimant,
-    ) -> Result<bool, Interruption> {
+    ) -> Result<(), Interruption> {
         let id = match self.find_predecessor(sequence, &winner) {
-            Predecessor::Withdrawn => return Ok(false),
+            Predecessor::Withdrawn => return Ok(()),
             Predecessor::Rejected { is_over_limit } => {
                 self.share_rejection(claim, &winner, is_over_limit);
-                return Ok(false);
+                return Ok(());
             }
             Predecessor::Open(id, _) => {
                 self.request_lookup(sequence, &winner, id);
@@ -392,23 +457,20 @@ impl Evaluation<'_> {
             }
             Predecessor::Paid(id, _) => id,
         };
-        let Some(paid) = (self.candidate.compared_payments.iter()).find(|paid| paid.id == id)
-        else {
-            self.requests.comparisons.push((self.position, id));
-            self.requests.payment_lookups.entry(id).or_insert(false);
-            return Err(Interruption::Blocked);
-        };
+        let paid = self.get_compared_payment(id)?;
         let decision = match (&paid.comparison, &paid.status) {
             (Comparison::Equal, _) if self.sibling_ids.contains(&id) => {
                 let text = "another transaction of this message has the same id, and is paid";
                 self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
-                return Ok(false);
+                self.paid_id = Some(id);
+                return Ok(());
             }
             (Comparison::Equal, status) => {
                 if claim.subject == Subject::Reference
                     && !self.win_bindings(claim, Claimant { id, ..winner })?
+                    || self.claim_alias(id)? == claim.own.id && !claim.has_same_id(&winner)
                 {
-                    return Ok(true);
+                    return Ok(());
                 }
                 let status = status.clone();
                 Decision::Resend {
@@ -426,9 +488,10 @@ impl Evaluation<'_> {
             ))),
             (Comparison::Different, Status::Rejected(reason)) if claim.has_same_id(&winner) => {
                 self.reject_transaction(reason.clone());
-                return Ok(false);
+                self.paid_id = Some(id);
+                return Ok(());
             }
-            (Comparison::Different, _) => return Ok(false),
+            (Comparison::Different, _) => return Ok(()),
         };
         Err(Interruption::Decided(decision))
     }
@@ -503,8 +566,11 @@ impl Evaluation<'_> {
         let (mut amounts, mut open_returns) = (HashMap::new(), Vec::new());
         for (index, (sequence, winner)) in self.earlier_returns.iter().enumerate() {
             match self.find_predecessor(*sequence, winner) {
-                // A permanent id with an alias can still pay other content.
-                Predecessor::Paid(id, amount) if id != winner.id && amount != winner.amount => {
+                // An unused id with an alias can still pay other content.
+                Predecessor::Paid(_, amount)
+                    if amount != winner.amount
+                        && self.view.get_payment(&winner.id) == Some(PaymentOutcome::Open) =>
+                {
                     _ = amounts.insert(winner.id, winner.amount)
                 }
                 Predecessor::Paid(id, amount) => _ = amounts.insert(id, amount),

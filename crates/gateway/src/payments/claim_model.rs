@@ -18,7 +18,7 @@ use rand::{Rng, SeedableRng};
 
 use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
 use super::claim_rounds::{ClaimRounds, Round};
-use super::claims::{ClaimClock, ClaimContext, ClaimMarker, Claimant, Id, Sequence};
+use super::claims::{ClaimClock, ClaimContext, ClaimMarker, Claimant, Id};
 use super::comparison::{Comparison, compare_payment};
 use super::ledger_view::{ClaimOutcome, PaymentOutcome};
 use crate::details::get_amount;
@@ -168,6 +168,7 @@ enum IdUse {
 struct Request {
     gateway: usize,
     message: Message,
+    forms: Vec<String>,
     /// The payment of each transaction.
     payments: Vec<usize>,
     rounds: ClaimRounds,
@@ -231,13 +232,6 @@ fn build_body(message: &Message, index: usize, id: Id) -> TransferBody {
     }
 }
 
-fn derive_alias_id(id: Id) -> Id {
-    match build_key(id).get_kind() {
-        IdKind::Dated => id,
-        _ => Sequence::for_alias(id).derive_marker_id(0),
-    }
-}
-
 impl Model {
     fn new(seed: u64, faults: Faults) -> Self {
         let mut generator = StdRng::seed_from_u64(seed);
@@ -266,6 +260,33 @@ impl Model {
             (payments.iter())
                 .map(|payment| self.payments[*payment].write_form(&mut self.generator)),
         );
+        self.send_forms(gateway, (payments, forms), is_cancellation);
+    }
+
+    /// Sends each form that has had ACSC again, all in one message.
+    fn replay_forms(&mut self) {
+        let mut forms = BTreeMap::new();
+        for ((number, index), decision) in &self.decisions {
+            let request = &self.requests[*number];
+            if self.get_status(decision).is_ok() {
+                let id = derive_id(&request.message.transactions[*index], |_| self.is_dated);
+                forms.insert(
+                    id,
+                    (request.payments[*index], request.forms[*index].clone()),
+                );
+            }
+        }
+        if !forms.is_empty() {
+            self.send_forms(0, forms.into_values().unzip(), false);
+        }
+    }
+
+    fn send_forms(
+        &mut self,
+        gateway: usize,
+        (payments, forms): (Vec<usize>, Vec<String>),
+        is_cancellation: bool,
+    ) {
         let message = build_message(self.payments[0].is_return, &forms);
         // So the epochs of two requests can differ.
         let clock = ClaimClock {
@@ -291,6 +312,7 @@ impl Model {
             gateway,
             rounds: ClaimRounds::new(Vec::from_iter((0..forms.len()).map(build_candidate))),
             message,
+            forms,
             payments,
             open_markers: Vec::new(),
             lookups: None,
@@ -325,8 +347,10 @@ impl Model {
                 (id, reason)
             }
             Decision::Resend { paid_id, .. } => {
-                let alias = IdUse::Marker(Claimant::from_id(paid_id));
-                self.events.push(Event::Execute(derive_alias_id(id), alias));
+                if build_key(id).get_kind() == IdKind::Dated {
+                    let alias = IdUse::Marker(Claimant::from_id(paid_id));
+                    self.events.push(Event::Execute(id, alias));
+                }
                 (paid_id, None)
             }
             Decision::Uncompared(status) => panic!("{status:?}"),
@@ -395,14 +419,13 @@ impl Model {
     }
 
     fn get_outcome(&self, id: Id) -> PaymentOutcome {
-        match (self.ledger.get(&id), self.ledger.get(&derive_alias_id(id))) {
-            (Some(IdUse::Payment((number, index))), _) => PaymentOutcome::Paid(
+        match self.ledger.get(&id) {
+            Some(IdUse::Payment((number, index))) => PaymentOutcome::Paid(
                 (&get_amount(&build_body(&self.requests[*number].message, *index, id))).into(),
             ),
-            (Some(IdUse::LimitExceeded), _) => PaymentOutcome::LimitExceeded,
-            (_, Some(IdUse::Marker(paid))) => PaymentOutcome::Alias(paid.id),
-            (Some(_), _) => PaymentOutcome::Rejected,
-            (None, _) => PaymentOutcome::Open,
+            Some(IdUse::LimitExceeded) => PaymentOutcome::LimitExceeded,
+            Some(_) => PaymentOutcome::Rejected,
+            None => PaymentOutcome::Open,
         }
     }
 
@@ -560,13 +583,19 @@ impl Model {
         }
     }
 
-    fn check_outcomes(&self) {
+    /// Returns how often each payment is paid.
+    fn count_payments(&self) -> Vec<u64> {
         let mut paid_counts = vec![0; self.payments.len()];
         for id_use in self.ledger.values() {
             if let IdUse::Payment((number, index)) = id_use {
                 paid_counts[self.requests[*number].payments[*index]] += 1;
             }
         }
+        paid_counts
+    }
+
+    fn check_outcomes(&self) {
+        let paid_counts = self.count_payments();
         assert!(
             paid_counts.iter().all(|count| *count <= 1),
             "paid twice: {paid_counts:?}"
@@ -621,6 +650,10 @@ fn run_seeds(faults: Faults) {
             model.run_events(6);
             model.run_events(2);
             model.check_outcomes();
+            let paid_counts = model.count_payments();
+            model.replay_forms();
+            model.run_events(0);
+            assert_eq!(model.count_payments(), paid_counts, "a replay has paid");
         };
         assert!(
             std::panic::catch_unwind(run_model).is_ok(),

@@ -64,6 +64,12 @@ pub(super) struct Claimant {
     pub amount: ClaimedAmount,
 }
 
+/// Returns the time of a dated `id`.
+pub(super) fn get_time_ms(id: Id) -> Option<u64> {
+    let debtor_member = MemberId(0);
+    TransferKey { debtor_member, id }.get_time_ms()
+}
+
 fn join_bytes<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
     let mut bytes = parts.iter().copied().flatten().copied();
     std::array::from_fn(|_| bytes.next().unwrap_or(0))
@@ -162,11 +168,12 @@ pub(super) struct Sequence {
 }
 
 impl Sequence {
-    /// Returns the sequence whose first marker names the id that was paid instead of the permanent `id`.
+    /// Returns the sequence whose first marker, an *alias*, names the id that was paid instead of `id`. If it names
+    /// `id` itself, that is a payment of its own.
     pub fn for_alias(id: Id) -> Self {
         Self {
             name: Hash::compute_in_domain("delmora/v4/alias", &[&id]),
-            time_ms: None,
+            time_ms: get_time_ms(id),
         }
     }
 

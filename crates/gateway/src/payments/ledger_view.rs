@@ -26,8 +26,6 @@ impl ClaimOutcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PaymentOutcome {
     Paid(ClaimedAmount),
-    /// It is a resend of the payment with this id.
-    Alias(Id),
     LimitExceeded,
     /// It is cancelled, has expired or is used by a marker.
     Rejected,
@@ -56,6 +54,14 @@ impl LedgerView {
         let outcomes = (self.claims.entry(sequence)).or_insert_with(|| vec![None]);
         outcomes.resize(outcomes.len().max(number + 1), None);
         self.outcome_count += usize::from(outcomes[number].replace(outcome).is_none());
+    }
+
+    /// Returns the id that was paid instead of `id`, if an alias is known.
+    pub fn get_alias(&self, id: Id) -> Option<Id> {
+        match self.get_claim(&Sequence::for_alias(id), 0)? {
+            ClaimOutcome::Won(paid) => Some(paid.id).filter(|paid_id| *paid_id != id),
+            _ => None,
+        }
     }
 
     /// Returns `None` if `id` has not been looked up.

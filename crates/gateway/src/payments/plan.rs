@@ -8,7 +8,6 @@ use delmora_types::{TransferBody, TransferKey};
 use parking_lot::Mutex;
 
 use super::candidate::Candidate;
-use super::claims::Id;
 use crate::gateway::Gateway;
 use crate::source::MessageSource;
 
@@ -31,8 +30,6 @@ pub(crate) struct Plan {
     pub(super) rejections: Vec<(usize, Reason)>,
     /// The transactions that are paid or cancelled after their claims.
     pub(super) candidates: Vec<Candidate>,
-    /// The id of each recognized resend, and the id that was paid instead.
-    pub(super) aliases: Vec<(Id, Id)>,
 }
 
 impl Plan {

@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
 use super::claim_rounds::{ClaimRounds, Round};
-use super::claims::{Claimant, Id};
+use super::claims::{Claimant, Id, Sequence};
 use super::ledger_view::{ClaimOutcome, PaymentOutcome};
 use super::open_claims::is_refusal;
 use super::plan::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
@@ -45,11 +45,9 @@ fn convert_lookup(lookup: &Lookup) -> PaymentOutcome {
         Lookup::Finalized { transfer, .. } => {
             PaymentOutcome::Paid((&get_amount(&transfer.as_ref().to_body())).into())
         }
-        Lookup::OtherUse { transfer, .. } => Claimant::from_marker(transfer)
-            .map_or(PaymentOutcome::Rejected, |paid| {
-                PaymentOutcome::Alias(paid.id)
-            }),
-        Lookup::Cancelled { .. } | Lookup::Expired { is_final: true } => PaymentOutcome::Rejected,
+        Lookup::OtherUse { .. } | Lookup::Cancelled { .. } | Lookup::Expired { is_final: true } => {
+            PaymentOutcome::Rejected
+        }
         Lookup::LimitExceeded { .. } => PaymentOutcome::LimitExceeded,
         _ => PaymentOutcome::Open,
     }
@@ -77,19 +75,20 @@ impl OpenMessage {
                 .map(|(sequence, number)| gateway.build_key(sequence.derive_marker_id(*number))),
         );
         let compared_ids: HashSet<Id> = requests.comparisons.iter().map(|(_, id)| *id).collect();
-        let (mut payments, mut unpaid) = (HashMap::new(), Vec::new());
+        let (mut payments, mut outcomes) = (HashMap::new(), Vec::new());
         let visit_lookup = |index: usize, lookup| {
             let id = ids[index];
-            match convert_lookup(&lookup) {
-                outcome @ (PaymentOutcome::Open | PaymentOutcome::Rejected) => {
-                    unpaid.push((id, outcome))
+            outcomes.push((id, convert_lookup(&lookup)));
+            match lookup {
+                Lookup::Finalized { transfer, finality } if compared_ids.contains(&id) => {
+                    payments.insert(id, (transfer, *finality));
                 }
-                outcome => rounds.view.record_payment(id, outcome),
-            }
-            if let (Lookup::Finalized { transfer, finality }, true) =
-                (lookup, compared_ids.contains(&id))
-            {
-                payments.insert(id, (transfer, *finality));
+                Lookup::OtherUse { transfer, .. }
+                    if let Some(paid) = Claimant::from_marker(&transfer) =>
+                {
+                    (rounds.view).record_claim(Sequence::for_alias(id), 0, ClaimOutcome::Won(paid))
+                }
+                _ => {}
             }
             Ok::<_, delmora_client::Error>(())
         };
@@ -98,19 +97,19 @@ impl OpenMessage {
             gateway.client.visit_lookups(&keys, visit_lookup),
             gateway.client.look_up_markers(&marker_keys)
         );
-        for ((sequence, number), id_use) in
-            (requests.marker_lookups.iter()).zip(markers.unwrap_or_default())
-        {
+        // The outcome of an id does not count without the answer about its alias.
+        let Ok(markers) = markers else {
+            return false;
+        };
+        for ((sequence, number), id_use) in requests.marker_lookups.iter().zip(markers) {
             if let Some((transfer, _)) = id_use {
                 let outcome = ClaimOutcome::from_use(&transfer);
                 (gateway.open_claims).record_outcome(transfer.as_ref().get_id(), outcome);
                 rounds.view.record_claim(*sequence, *number, outcome);
             }
         }
-        let unpaid_ids = Vec::from_iter(unpaid.iter().map(|(id, _)| *id));
-        let aliases = (gateway.look_up_aliases(&unpaid_ids).await).unwrap_or_default();
-        for ((id, outcome), paid_id) in unpaid.into_iter().zip(aliases) {
-            (rounds.view).record_payment(id, paid_id.map_or(outcome, PaymentOutcome::Alias));
+        for (id, outcome) in outcomes {
+            rounds.view.record_payment(id, outcome);
         }
 
         let (compared, uses): (Vec<_>, Vec<_>) = (requests.comparisons.iter())
@@ -239,7 +238,7 @@ impl OpenMessage {
                     plan.add_action(index, self.gateway.build_key(id), action);
                 }
                 Decision::Resend { paid_id, status } => {
-                    plan.aliases.push((id, paid_id));
+                    self.gateway.use_dated_id(id, paid_id);
                     self.set_status(index, status);
                 }
                 Decision::Uncompared(status) => self.set_status(index, status),
