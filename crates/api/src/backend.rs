@@ -182,6 +182,14 @@ pub trait HealthReporter: Send + Sync + 'static {
     /// Returns the body of `GET /v1/status`.
     fn get_status(&self) -> Status;
 
+    /// Like [`Self::get_status`] with empty `peers`, for the probes that each bank sends several times a second.
+    fn get_status_without_peers(&self) -> Status {
+        Status {
+            peers: Vec::new(),
+            ..self.get_status()
+        }
+    }
+
     /// Returns why a validator that has caught up is not healthy (a halt, its signing floor, a
     /// storage failure), or `None` if it is healthy.
     fn get_unready_reason(&self) -> Option<String>;

@@ -120,8 +120,11 @@ impl State {
 
     /// Returns the backend's status, limited to what the other endpoints already serve: a client
     /// that sees `ready` or a finalized slot is never answered 503 or 404 for it.
-    pub fn get_status(&self) -> Status {
-        let mut status = self.health.get_status();
+    pub fn get_status(&self, has_peers: bool) -> Status {
+        let mut status = match has_peers {
+            true => self.health.get_status(),
+            false => self.health.get_status_without_peers(),
+        };
         if !self.is_ready.load(Ordering::Acquire) {
             status.state = ValidatorState::CatchingUp;
         }

@@ -243,7 +243,7 @@ impl HealthReporter for RuntimeBackend {
 
     fn get_status(&self) -> Status {
         let state = &self.state;
-        let link = state.tip.lock().link;
+        let status = self.get_status_without_peers();
         let connections = state.connections.lock().clone();
         let report = &state.core.lock().report;
         let peers = report
@@ -257,6 +257,16 @@ impl HealthReporter for RuntimeBackend {
                 supported_protocol_version: report.supported_versions.get(&peer.validator).copied(),
             });
         Status {
+            peers: peers.collect(),
+            ..status
+        }
+    }
+
+    fn get_status_without_peers(&self) -> Status {
+        let state = &self.state;
+        let link = state.tip.lock().link;
+        let report = &state.core.lock().report;
+        Status {
             observer: None,
             health: None,
             state: if report.is_ready {
@@ -268,7 +278,7 @@ impl HealthReporter for RuntimeBackend {
             finalized_slot: link.slot,
             chain_hash: link.chain_hash,
             signing_floor: report.signing_floor,
-            peers: peers.collect(),
+            peers: Vec::new(),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::Error;
 use crate::inbox::Inbox;
 use crate::prefetcher::Prefetcher;
 use crate::state::SharedState;
-use crate::threads::{Threads, lower_thread_priority};
+use crate::threads::{ThreadPriority, Threads, lower_thread_priority};
 
 /// The core bounds both queues: batches by its pool, and coins by its window.
 #[derive(Default)]
@@ -93,7 +93,7 @@ impl JobPool {
             // On a saturated machine, messages overtake normal jobs, and the waiting batches
             // form larger jobs.
             if !is_urgent {
-                lower_thread_priority();
+                lower_thread_priority(ThreadPriority::Transfers);
             }
             while let Some(job) = queue.take_job() {
                 let _task = timer.begin_task();

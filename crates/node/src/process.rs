@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::clock::Clock;
 use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
-use crate::threads::{get_api_thread_count, get_core_count, lower_thread_priority};
+use crate::threads::{ThreadPriority, get_api_thread_count, get_core_count, lower_thread_priority};
 use crate::{Config, Error, Observer, ObserverConfig, Validator};
 
 /// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
@@ -33,7 +33,7 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     run_process(core_count, async |termination| {
         let validator = Validator::start(&config).await?;
         // The chain's threads have started, so only those of the API inherit this.
-        lower_thread_priority();
+        lower_thread_priority(ThreadPriority::Transfers);
         validator.serve_until(async { _ = termination.await }).await
     })
 }
@@ -42,7 +42,7 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
 pub fn run_observer(config: &ObserverConfig) -> Result<(), Error> {
     run_process(get_core_count(None), async |termination| {
         let observer = Observer::start(config).await?;
-        lower_thread_priority();
+        lower_thread_priority(ThreadPriority::Transfers);
         observer.serve_until(async { _ = termination.await }).await
     })
 }
@@ -111,7 +111,7 @@ fn build_api_runtime(io_thread_count: usize) -> Result<Runtime, Error> {
         .thread_keep_alive(Duration::MAX)
         // At a higher priority than the verification of blocks, admission would starve the chain
         // that it feeds.
-        .on_thread_start(lower_thread_priority)
+        .on_thread_start(|| lower_thread_priority(ThreadPriority::Transfers))
         .build()
         .map_err(Error::for_resource("the async runtime"))
 }

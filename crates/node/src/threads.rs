@@ -9,7 +9,15 @@ use rustix::process::{getpriority_process, setpriority_process};
 
 use crate::Error;
 
-const BACKGROUND_NICE_INCREMENT: i32 = 10;
+/// How far a thread yields to those of the chain. The value is added to the nice value of the process.
+#[derive(Clone, Copy)]
+pub(crate) enum ThreadPriority {
+    /// The API and the verification of batches, which get half the weight of the chain's threads. With
+    /// a tenth, a catch-up left the probes unanswered for seconds (`journal/shared-validators.md`). They
+    /// are equal, because either would otherwise starve the other.
+    Transfers = 3,
+    Background = 10,
+}
 
 /// More threads than this serve no load that a chain can finalize.
 const MAX_API_THREAD_COUNT: usize = 8;
@@ -26,11 +34,11 @@ pub(crate) fn get_api_thread_count(core_count: usize) -> usize {
 }
 
 /// Lets other threads preempt the calling one. An inherited low priority is not lowered again.
-pub(crate) fn lower_thread_priority() {
+pub(crate) fn lower_thread_priority(priority: ThreadPriority) {
     static NORMAL_NICE: LazyLock<i32> = LazyLock::new(|| getpriority_process(None).unwrap_or(0));
     // Only Linux keeps a nice value for each thread. A failure costs nothing but speed.
     if cfg!(target_os = "linux") {
-        let _ = setpriority_process(None, *NORMAL_NICE + BACKGROUND_NICE_INCREMENT);
+        let _ = setpriority_process(None, *NORMAL_NICE + priority as i32);
     }
 }
 

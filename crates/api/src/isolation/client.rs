@@ -1,6 +1,7 @@
 //! The resources that all connections of one client share.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
 use delmora_types::{AbsenceCertificate, AbsenceClaim};
@@ -36,6 +37,10 @@ pub(crate) struct Client {
 /// The clients that have a connection or a running job.
 pub(crate) struct ClientRegistry {
     pub memory: Arc<MemoryBudget>,
+    /// The submissions that wait for blocks.
+    pub open_submission_count: Arc<AtomicUsize>,
+    /// See [`TaskGroup::run_tasks`].
+    backlog_count: Arc<AtomicUsize>,
     semaphores: Semaphores,
     max_queued_jobs: usize,
     clients: Mutex<HashMap<ClientId, Weak<Client>>>,
@@ -45,6 +50,8 @@ impl ClientRegistry {
     pub fn new(limits: &Limits) -> Self {
         Self {
             memory: MemoryBudget::new(limits.max_memory_bytes),
+            open_submission_count: Arc::default(),
+            backlog_count: Arc::default(),
             semaphores: Semaphores::for_server(limits.thread_count),
             max_queued_jobs: limits.max_queued_jobs_per_connection,
             clients: Mutex::default(),
@@ -57,7 +64,7 @@ impl ClientRegistry {
             return client;
         }
         let (group, spawner) = TaskGroup::new();
-        tokio::spawn(group.run_tasks());
+        tokio::spawn(group.run_tasks(self.backlog_count.clone()));
         let client = Arc::new(Client {
             id: id.clone(),
             memory: self.memory.add_client(),

@@ -47,7 +47,7 @@ impl Connection {
             socket,
             memory: client.memory.add_connection(),
             jobs: registry.create_job_queue(&client),
-            admission_window: AdmissionWindow::default(),
+            admission_window: AdmissionWindow::new(registry.open_submission_count.clone()),
             spawner,
             blocked_responses: Mutex::default(),
             proved_slots: Mutex::default(),
@@ -71,8 +71,14 @@ impl TableEntry for Arc<Connection> {
         &self.socket
     }
 
-    fn has_requests(&self) -> bool {
+    fn is_busy(&self) -> bool {
         self.memory.has_requests()
+    }
+
+    /// A new connection is never refused, because a health probe can share its address with the
+    /// client that holds all the others.
+    fn is_replaceable(&self, _: usize, _: usize) -> bool {
+        true
     }
 }
 

@@ -1,26 +1,44 @@
-//! Open sockets by client. At a limit, a new socket replaces the longest idle one of the clients that have most.
+//! Open sockets by client, and the choice of the one that a new socket replaces at a limit.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::socket::Socket;
 use crate::access::ClientId;
 
+/// How long a handshake that the server has answered counts as in progress.
+const HANDSHAKE_REPLY_TIME: Duration = Duration::from_secs(2);
+/// A client's handshakes in progress are closed only for one that would have under this part of them.
+const HANDSHAKE_SHARE_RATIO: usize = 4;
+
 /// A socket with its state.
 pub(crate) trait TableEntry: Clone {
     fn get_socket(&self) -> &Socket;
-    fn has_requests(&self) -> bool;
+
+    /// Returns whether closing it would discard work.
+    fn is_busy(&self) -> bool;
+
+    /// Returns whether a new socket may replace this one. `owner_count` and `new_count` are the
+    /// entries of their clients, the new socket included.
+    fn is_replaceable(&self, owner_count: usize, new_count: usize) -> bool;
 }
 
+/// A handshake. If new ones replaced those in progress, none would finish under overload.
 impl TableEntry for Socket {
     fn get_socket(&self) -> &Socket {
         self
     }
 
-    fn has_requests(&self) -> bool {
-        false
+    fn is_busy(&self) -> bool {
+        self.has_written() && self.get_write_time().elapsed() < HANDSHAKE_REPLY_TIME
+    }
+
+    fn is_replaceable(&self, owner_count: usize, new_count: usize) -> bool {
+        owner_count > HANDSHAKE_SHARE_RATIO * new_count || !self.is_busy()
     }
 }
 
@@ -31,6 +49,14 @@ struct Entries<T> {
 }
 
 impl<T: TableEntry> Entries<T> {
+    fn count_entries(&self, client: &ClientId) -> usize {
+        self.by_client.get(client).map_or(0, HashMap::len)
+    }
+
+    fn is_share_full(&self, client: &ClientId, max_count: usize) -> bool {
+        self.count_entries(client) >= (max_count - max_count / 4).max(1)
+    }
+
     fn remove_entry(&mut self, client: &ClientId, key: u64) -> Option<T> {
         let entries = self.by_client.get_mut(client)?;
         let entry = entries.remove(&key)?;
@@ -63,31 +89,35 @@ impl<T: TableEntry> ConnectionTable<T> {
         self.0.lock().by_client.values().map(list).collect()
     }
 
-    /// Closes one entry if another one of `client` would exceed `max_count`, or three quarters of
-    /// it for that client. Returns the owner of the closed entry.
+    /// Returns whether another entry of `client` would exceed `max_count`, or three quarters of it
+    /// for that client.
+    pub fn is_full(&self, client: &ClientId, max_count: usize) -> bool {
+        let table = self.0.lock();
+        table.count >= max_count || table.is_share_full(client, max_count)
+    }
+
+    /// Closes an entry for a new one of `client` and returns its owner, or `None` if none is replaceable.
     ///
-    /// The new socket is not refused, because a health probe can share its address with the client
-    /// that holds all the others.
+    /// It is the longest idle one of the clients that have most, and never one of a client that would
+    /// then have fewer than `client`, unless that has none.
     pub fn evict_entry(&self, client: &ClientId, max_count: usize) -> Option<ClientId> {
         let mut table = self.0.lock();
-        let own_count = table.by_client.get(client).map_or(0, HashMap::len);
-        let is_over_share = own_count > 0 && own_count >= max_count - max_count / 4;
-        if !is_over_share && table.count < max_count {
-            return None;
-        }
-        let top_count = table.by_client.values().map(HashMap::len).max()?;
-        let candidates = (table.by_client.iter())
-            .filter(|(owner, entries)| match is_over_share {
-                true => *owner == client,
-                false => entries.len() == top_count,
-            })
-            .flat_map(|(owner, entries)| entries.iter().map(move |entry| (owner, entry)));
-        let (owner, (&key, _)) = candidates.min_by_key(|(owner, (_, entry))| {
-            (
-                entry.has_requests(),
-                *owner != client,
-                entry.get_socket().get_write_time(),
-            )
+        let (own_count, is_share_full) = (
+            table.count_entries(client),
+            table.is_share_full(client, max_count),
+        );
+        let new_count = own_count + 1;
+        let owners = table.by_client.iter().filter(|(owner, entries)| {
+            *owner == client || !is_share_full && (own_count == 0 || entries.len() > new_count)
+        });
+        let candidates = owners.flat_map(|(owner, entries)| {
+            (entries.iter())
+                .filter(|(_, entry)| entry.is_replaceable(entries.len(), new_count))
+                .map(move |(key, entry)| (owner, entries.len(), *key, entry))
+        });
+        let (owner, _, key, _) = candidates.min_by_key(|(_, owner_count, _, entry)| {
+            let write_time = entry.get_socket().get_write_time();
+            (Reverse(*owner_count), entry.is_busy(), write_time)
         })?;
         let owner = owner.clone();
         table.remove_entry(&owner, key)?.get_socket().close_socket();
@@ -125,5 +155,94 @@ pub(crate) struct Registration<T: TableEntry> {
 impl<T: TableEntry> Drop for Registration<T> {
     fn drop(&mut self) {
         self.table.lock().remove_entry(&self.client, self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const MAX_COUNT: usize = 16;
+
+    struct Handshakes {
+        table: ConnectionTable<Socket>,
+        sockets: Vec<(Socket, Registration<Socket>, TcpStream)>,
+    }
+
+    impl Handshakes {
+        fn new() -> Self {
+            Self {
+                table: ConnectionTable::new(),
+                sockets: Vec::new(),
+            }
+        }
+
+        /// Returns whether a socket of `host` is admitted. With `has_hello`, the server answers it.
+        async fn add_socket(&mut self, host: u8, has_hello: bool) -> bool {
+            let client = ClientId::Address(IpAddr::from([127, 0, 0, host]));
+            if self.table.is_full(&client, MAX_COUNT)
+                && self.table.evict_entry(&client, MAX_COUNT).is_none()
+            {
+                return false;
+            }
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let peer = TcpStream::connect(listener.local_addr().unwrap()).await;
+            let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+            if has_hello {
+                socket.write_all(b"hello").await.unwrap();
+            }
+            let registration = self.table.insert_entry(client, socket.clone());
+            self.sockets.push((socket, registration, peer.unwrap()));
+            true
+        }
+
+        fn list_closed(&self) -> Vec<usize> {
+            let is_closed = |index: &usize| self.sockets[*index].0.closed.is_cancelled();
+            (0..self.sockets.len()).filter(is_closed).collect()
+        }
+    }
+
+    /// KB680.
+    #[tokio::test(start_paused = true)]
+    async fn handshakes_in_progress_are_replaced_only_once_they_stall() {
+        let mut handshakes = Handshakes::new();
+        for index in 0..100 {
+            let is_admitted = handshakes.add_socket(index % 8, true).await;
+            assert_eq!(is_admitted, usize::from(index) < MAX_COUNT);
+        }
+        assert!(!handshakes.add_socket(8, true).await);
+        assert_eq!(handshakes.list_closed(), [0; 0]);
+        tokio::time::advance(HANDSHAKE_REPLY_TIME).await;
+        assert!(handshakes.add_socket(8, true).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn floods_of_silent_or_abandoned_handshakes_lock_no_other_address_out() {
+        for has_hello in [false, true] {
+            let mut handshakes = Handshakes::new();
+            for index in 0..40 {
+                handshakes.add_socket(index % 2, has_hello).await;
+            }
+            let bank_index = handshakes.sockets.len();
+            assert!(handshakes.add_socket(9, false).await);
+            for index in 0..40 {
+                handshakes.add_socket(index % 2, has_hello).await;
+            }
+            assert!(!handshakes.list_closed().contains(&bank_index));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_sockets_replace_no_handshake_of_their_own_address() {
+        let mut handshakes = Handshakes::new();
+        for index in 0..100 {
+            assert!(handshakes.add_socket(1, index == 50).await);
+        }
+        assert!(!handshakes.list_closed().contains(&50));
     }
 }

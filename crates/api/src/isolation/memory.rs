@@ -22,13 +22,18 @@ const STREAM_ENTRY_BYTES: usize = 1024;
 const MAX_RESET_STREAMS: usize = 8192;
 /// How long it remembers each.
 const RESET_STREAM_RETENTION: Duration = Duration::from_secs(5);
+/// The part of the limit that new work leaves to admitted work. The shares alone leave a part only
+/// while the clients are few.
+const COMPLETION_RESERVE_DIVISOR: usize = 16;
+/// The multiple of the free memory outside that reserve that a client may hold.
+const UNRESERVED_FACTOR: usize = 16;
 
 /// What memory is for. The value is the multiple of the free memory that a client may hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
     /// A buffer that only saves time: up to half of the limit.
     Cache = 1,
-    /// New work: up to two thirds.
+    /// New work: up to two thirds, and not the reserve for completions.
     Admission = 2,
     /// The response to admitted work: up to six sevenths. Beyond that, connections are closed.
     Completion = 6,
@@ -36,9 +41,22 @@ pub(crate) enum Priority {
 
 impl Priority {
     /// Returns the bytes that a client may add, or `None` if it exceeds its share.
-    pub fn compute_headroom(self, client_bytes: usize, free_bytes: usize) -> Option<usize> {
-        let factor = self as usize;
-        Some((factor * free_bytes).checked_sub(client_bytes)? / (factor + 1))
+    pub fn compute_headroom(
+        self,
+        client_bytes: usize,
+        total_bytes: usize,
+        max_bytes: usize,
+    ) -> Option<usize> {
+        let compute_share = |factor: usize, limit_bytes: usize| {
+            let free_bytes = limit_bytes.saturating_sub(total_bytes);
+            Some((factor * free_bytes).checked_sub(client_bytes)? / (factor + 1))
+        };
+        let headroom = compute_share(self as usize, max_bytes);
+        if self == Self::Completion {
+            return headroom;
+        }
+        let unreserved_bytes = max_bytes - max_bytes / COMPLETION_RESERVE_DIVISOR;
+        headroom.min(compute_share(UNRESERVED_FACTOR, unreserved_bytes))
     }
 }
 
@@ -120,11 +138,12 @@ impl ClientMemory {
     }
 
     pub fn get_headroom(&self, priority: Priority) -> Option<usize> {
-        let budget = &self.budget;
-        let free_bytes = budget
-            .get_max_bytes()
-            .saturating_sub(budget.get_used_bytes());
-        priority.compute_headroom(self.used_bytes.load(Relaxed), free_bytes)
+        let (budget, client_bytes) = (&self.budget, self.used_bytes.load(Relaxed));
+        priority.compute_headroom(
+            client_bytes,
+            budget.get_used_bytes(),
+            budget.get_max_bytes(),
+        )
     }
 
     fn replace_charge(&self, old_bytes: usize, new_bytes: usize) {
@@ -289,6 +308,23 @@ mod tests {
             connection.get_used_bytes(),
             idle_bytes + 6 * STREAM_ENTRY_BYTES
         );
+    }
+
+    /// KB680.
+    #[test]
+    fn thousands_of_clients_leave_memory_for_their_admitted_requests() {
+        let budget = MemoryBudget::new(1024 * MIB);
+        let connect = |_| budget.add_client().add_connection().start_reservation();
+        let reservations = Vec::from_iter((0..2000).map(connect));
+        for reservation in reservations.iter().cycle().take(2000 * 100) {
+            let _ = reservation.add_bytes(8 << 10, Priority::Admission);
+        }
+        for reservation in &reservations {
+            assert!(reservation.add_bytes(8 << 10, Priority::Admission).is_err());
+            reservation
+                .add_bytes(24 << 10, Priority::Completion)
+                .unwrap();
+        }
     }
 
     #[test]

@@ -4,12 +4,13 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// What the kernel accepts beyond the bytes in flight. By default it queues 4 MB for a client
@@ -27,6 +28,7 @@ struct SocketState {
     /// What the current poll may still read. A handshake has no limit.
     remaining_quantum_bytes: usize,
     written_at: Instant,
+    has_written: bool,
     is_write_blocked: bool,
 }
 
@@ -59,6 +61,7 @@ impl Socket {
             stream: Some(stream),
             remaining_quantum_bytes: usize::MAX,
             written_at: Instant::now(),
+            has_written: false,
             is_write_blocked: false,
         };
         Ok(Self {
@@ -97,6 +100,18 @@ impl Socket {
     /// Returns the time of the last successful write, or of the accept.
     pub fn get_write_time(&self) -> Instant {
         self.state.lock().written_at
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.state.lock().has_written
+    }
+
+    /// Registers the socket with the I/O driver of the current runtime, in place of the previous one.
+    pub fn move_to_current_runtime(&self) -> io::Result<()> {
+        let stream = &mut self.state.lock().stream;
+        let previous = stream.take().ok_or(io::ErrorKind::ConnectionAborted)?;
+        *stream = Some(TcpStream::from_std(previous.into_std()?)?);
+        Ok(())
     }
 
     pub fn is_write_blocked(&self) -> bool {
@@ -151,7 +166,7 @@ impl AsyncWrite for Socket {
         let poll = state.get_stream()?.poll_write_vectored(context, buffers);
         state.is_write_blocked = poll.is_pending();
         if poll.is_ready() {
-            state.written_at = Instant::now();
+            (state.written_at, state.has_written) = (Instant::now(), true);
         }
         poll
     }

@@ -1,4 +1,5 @@
-//! TLS handshakes, on a thread of their own so that a burst of them delays no response.
+//! The TLS listener and its handshakes. They have a thread and an I/O driver of their own, so that a
+//! burst of them delays no response, and a backlog of requests delays no handshake.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,8 +11,12 @@ use axum::Router;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::accept::accept_socket;
 use super::http::serve_http;
 use super::pool::ConnectionPool;
 use super::probe::serve_probe;
@@ -21,9 +26,13 @@ use crate::isolation::task_group::{Spawner, TaskGroup};
 use crate::tls::acceptor::{Acceptor, get_failure_reason};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// These accepts take about as long as one turn of the handshakes.
+const ACCEPTS_PER_TURN: usize = 8;
 
 pub(super) struct Handshaker {
     pub acceptor: Acceptor,
+    listener: TcpListener,
+    runtime: Handle,
     queue: HandshakeQueue,
 }
 
@@ -39,7 +48,7 @@ impl HandshakeQueue {
         let existing = groups.get(&address).and_then(Weak::upgrade);
         let spawner = existing.unwrap_or_else(|| {
             let (group, spawner) = TaskGroup::new();
-            self.thread.spawn_task(group.run_tasks());
+            self.thread.spawn_task(group.run_nested_tasks());
             let spawner = Arc::new(spawner);
             groups.retain(|_, spawner| spawner.strong_count() > 0);
             groups.insert(address, Arc::downgrade(&spawner));
@@ -52,25 +61,63 @@ impl HandshakeQueue {
 
 impl Handshaker {
     /// Starts the thread, which exits when `self` and its handshakes are dropped.
-    pub fn start(acceptor: Acceptor) -> io::Result<Self> {
+    pub fn start(acceptor: Acceptor, listener: TcpListener) -> io::Result<Self> {
         let (group, thread) = TaskGroup::new();
-        let runtime = tokio::runtime::Handle::current();
+        let (sender, receiver) = std::sync::mpsc::channel();
         let builder = std::thread::Builder::new().name("api-handshake".to_owned());
-        builder.spawn(move || runtime.block_on(group.run_tasks()))?;
-        let groups = Mutex::default();
-        let queue = HandshakeQueue { thread, groups };
-        Ok(Self { acceptor, queue })
+        builder.spawn(
+            move || match Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => {
+                    drop(sender.send(Ok(runtime.handle().clone())));
+                    // As a task, it takes turns with the listener.
+                    drop(runtime.block_on(runtime.spawn(group.run_tasks(Arc::default()))));
+                }
+                Err(error) => drop(sender.send(Err(error))),
+            },
+        )?;
+        let handle = receiver.recv().map_err(io::Error::other)??;
+        let (groups, _context) = (Mutex::default(), handle.enter());
+        Ok(Self {
+            acceptor,
+            listener: TcpListener::from_std(listener.into_std()?)?,
+            runtime: handle.clone(),
+            queue: HandshakeQueue { thread, groups },
+        })
     }
 
-    /// Authenticates the client, then serves it for as long as its certificate is valid.
-    pub fn spawn_connection(
+    /// Adds the task that accepts connections to `tasks`. The current runtime serves them.
+    pub fn spawn_listener(
+        self,
+        tasks: &mut JoinSet<()>,
+        pool: Arc<ConnectionPool>,
+        router: Router,
+    ) {
+        let (serving_runtime, own_runtime) = (Handle::current(), self.runtime.clone());
+        let accepting = async move {
+            loop {
+                for _ in 0..ACCEPTS_PER_TURN {
+                    let (socket, address) = accept_socket(&self.listener).await;
+                    let runtime = serving_runtime.clone();
+                    self.spawn_connection(runtime, pool.clone(), router.clone(), socket, address);
+                }
+                tokio::task::yield_now().await;
+            }
+        };
+        tasks.spawn_on(accepting, &own_runtime);
+    }
+
+    /// Authenticates the client, then serves it on `runtime` for as long as its certificate is valid.
+    fn spawn_connection(
         &self,
+        runtime: Handle,
         pool: Arc<ConnectionPool>,
         router: Router,
         mut socket: Socket,
         address: IpAddr,
     ) {
-        let registration = pool.register_handshake(address, socket.clone());
+        let Some(registration) = pool.register_handshake(address, socket.clone()) else {
+            return;
+        };
         let accepting = self.acceptor.clone().accept_client(socket.clone());
         let state = pool.state.clone();
         let accepting = async move {
@@ -80,7 +127,7 @@ impl Handshaker {
                 let (group, spawner) = TaskGroup::new();
                 tokio::select! {
                     () = serve_probe(state, ClientId::Address(address), spawner, stream) => {}
-                    () = group.run_tasks() => {}
+                    () = group.run_nested_tasks() => {}
                 }
                 return Ok(None);
             };
@@ -105,6 +152,10 @@ impl Handshaker {
                     return;
                 }
             };
+            let _context = runtime.enter();
+            if let Err(error) = socket.move_to_current_runtime() {
+                return tracing::debug!(%error, "API connection failed");
+            }
             let (identity, serving_pool) = (session.identity.clone(), pool.clone());
             pool.spawn_connection(identity, socket, |connection| async move {
                 let (state, client) = (serving_pool.state.clone(), connection.client.clone());
@@ -139,7 +190,7 @@ mod tests {
                 sender.send(host).unwrap();
             });
         }
-        tokio::spawn(group.run_tasks());
+        tokio::spawn(group.run_tasks(Arc::default()));
         assert_eq!(
             [receiver.recv().await, receiver.recv().await],
             [Some(1), Some(2)]

@@ -1,5 +1,6 @@
 //! From the TCP listener to the router.
 
+mod accept;
 mod handshake;
 mod http;
 mod pool;

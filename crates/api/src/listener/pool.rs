@@ -60,24 +60,35 @@ impl ConnectionPool {
             .min(self.state.compute_scaled_limits().max_connections)
     }
 
+    /// Returns `None` if `entry` is refused.
     fn register_entry<T: TableEntry>(
         &self,
         table: &ConnectionTable<T>,
         client: ClientId,
         entry: T,
         max_count: usize,
-    ) -> Registration<T> {
-        while let Some(owner) = table.evict_entry(&client, max_count) {
-            let metrics = &self.state.metrics;
+    ) -> Option<Registration<T>> {
+        while table.is_full(&client, max_count) {
+            let (metrics, owner) = (&self.state.metrics, table.evict_entry(&client, max_count));
             metrics.refused_connections.inc();
+            let Some(owner) = owner else {
+                let cause = format_args!("the limit of {max_count} handshakes is reached");
+                metrics.report_closure("max_connections", &client, cause);
+                return None;
+            };
             let cause = format_args!("it has the largest share of {max_count} connections");
             metrics.report_closure("max_connections", &owner, cause);
         }
-        table.insert_entry(client, entry)
+        Some(table.insert_entry(client, entry))
     }
 
-    pub fn register_handshake(&self, address: IpAddr, socket: Socket) -> Registration<Socket> {
-        let max_count = self.get_max_connections() / CONNECTIONS_PER_HANDSHAKE;
+    /// Returns `None` if the handshakes in progress leave no capacity for `socket`.
+    pub fn register_handshake(
+        &self,
+        address: IpAddr,
+        socket: Socket,
+    ) -> Option<Registration<Socket>> {
+        let max_count = (self.get_max_connections() / CONNECTIONS_PER_HANDSHAKE).max(1);
         let client = ClientId::Address(address);
         self.register_entry(&self.handshakes, client, socket, max_count)
     }
@@ -93,8 +104,11 @@ impl ConnectionPool {
         let (group, spawner) = TaskGroup::new();
         let connection = Connection::new(&self.clients, identity, socket.clone(), spawner);
         let (client, max_count) = (connection.client.id.clone(), self.get_max_connections());
-        let registration =
-            self.register_entry(&self.connections, client, connection.clone(), max_count);
+        let Some(registration) =
+            self.register_entry(&self.connections, client, connection.clone(), max_count)
+        else {
+            return;
+        };
         let closed = socket.closed.clone();
         let serving = socket.limit_reads(serve(connection.clone()));
         let serving = futures_util::FutureExt::map(serving, move |()| {
@@ -102,7 +116,7 @@ impl ConnectionPool {
         });
         connection.spawner.spawn_task(serving);
         connection.client.spawner.spawn_task(async move {
-            closed.run_until_cancelled(group.run_tasks()).await;
+            closed.run_until_cancelled(group.run_nested_tasks()).await;
             drop(registration);
         });
     }
@@ -143,17 +157,15 @@ impl ConnectionPool {
         let mut total_bytes: usize = clients.iter().map(|(bytes, _)| bytes).sum();
         let max_bytes = self.clients.memory.get_max_bytes();
         let is_exceeded = |priority: Priority, client_bytes, total_bytes| {
-            let free_bytes = max_bytes.saturating_sub(total_bytes);
-            (priority.compute_headroom(client_bytes, free_bytes)).is_none()
+            (priority.compute_headroom(client_bytes, total_bytes, max_bytes)).is_none()
         };
         clients.sort_unstable_by_key(|(bytes, _)| Reverse(*bytes));
         for (mut client_bytes, mut connections) in clients {
             if !is_exceeded(Priority::Completion, client_bytes, total_bytes) {
                 return;
             }
-            connections.sort_by_cached_key(|connection| {
-                (get_bytes(connection), !connection.has_requests())
-            });
+            connections
+                .sort_by_cached_key(|connection| (get_bytes(connection), !connection.is_busy()));
             while is_exceeded(Priority::Admission, client_bytes, total_bytes)
                 && let Some(connection) = connections.pop()
             {

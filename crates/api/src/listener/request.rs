@@ -29,6 +29,8 @@ const FIELD_BYTES: usize = 200;
 const ORDINARY_HEAD_BYTES: usize = 3 << 10;
 /// The memory of a refusal, which it takes until the client reads it.
 const REFUSAL_BYTES: usize = 3 << 10;
+/// Their clients take a refusal for a failure of the validator, so they are admitted while new work is not.
+const PROBE_PATHS: [&str; 4] = ["/v1/status", "/livez", "/readyz", "/metrics"];
 
 pub(super) fn handle_request(
     pool: Arc<ConnectionPool>,
@@ -46,7 +48,11 @@ pub(super) fn handle_request(
         }
     };
     let request_bytes = REQUEST_BYTES + measure_head(&request).saturating_sub(ORDINARY_HEAD_BYTES);
-    let admission = (caller.reservation).add_bytes(request_bytes, Priority::Admission);
+    let priority = match PROBE_PATHS.contains(&request.uri().path()) {
+        true => Priority::Completion,
+        false => Priority::Admission,
+    };
+    let admission = (caller.reservation).add_bytes(request_bytes, priority);
     let base_bytes = admission.as_ref().map_or(REFUSAL_BYTES, |()| request_bytes);
     set_charge(&caller, base_bytes);
     async move {

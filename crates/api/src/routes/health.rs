@@ -44,10 +44,9 @@ pub(super) async fn get_status(
     let connection = (request.extensions().get::<Caller>()).map(|caller| &*caller.connection);
     let member =
         connection.and_then(|connection| find_flow_member(connection.roles, request.headers()));
-    let mut status = state.get_status();
-    if parameters.peers == Some(false) {
-        status.peers.clear();
-    } else {
+    let has_peers = parameters.peers.unwrap_or(true);
+    let mut status = state.get_status(has_peers);
+    if has_peers {
         let health = status.health.insert(state.health.get_health());
         health.unready_reason = state.health.get_unready_reason();
         health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);

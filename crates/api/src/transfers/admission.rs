@@ -42,7 +42,7 @@ struct QueuedCandidates {
     candidates: Vec<Candidate>,
     copies: Arc<Copies>,
     /// From this time on, those that need a signature check are refused.
-    deadline: Instant,
+    deadline: Option<Instant>,
     /// Keeps the request charged if it is cancelled.
     _caller: Caller,
 }
@@ -157,17 +157,19 @@ impl Admitter {
         policy: RepeatPolicy,
         mut deadline: Instant,
     ) -> Result<Admissions, ApiError> {
+        // A refusal would save less than the resubmission costs.
+        let is_refusable = weight > REQUEST_WEIGHT;
         let queue_candidates = |deadline| QueuedCandidates {
             candidates: candidates.to_vec(),
             copies: copies.clone(),
-            deadline,
+            deadline: is_refusable.then_some(deadline),
             _caller: caller.clone(),
         };
         if policy == RepeatPolicy::AnswerFromIndex {
             let ticket = Ticket {
                 weight: REQUEST_WEIGHT + weight,
                 flow_keys: caller.get_flow_keys(),
-                deadline: Some(deadline),
+                deadline: is_refusable.then_some(deadline),
             };
             let admitter = self.clone();
             let process = move |requests: Vec<_>| admitter.admit_together(&requests);
@@ -227,10 +229,9 @@ impl Admitter {
         };
         let now = Instant::now();
         let screen_request = |request: &'a QueuedCandidates| {
+            let is_late = request.deadline.is_some_and(|deadline| deadline <= now);
             (request.candidates.iter())
-                .map(|candidate| {
-                    screener.screen_candidate(candidate, &request.copies, request.deadline <= now)
-                })
+                .map(|candidate| screener.screen_candidate(candidate, &request.copies, is_late))
                 .collect()
         };
         requests.iter().map(screen_request).collect()

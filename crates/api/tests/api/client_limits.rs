@@ -213,6 +213,57 @@ async fn among_clients_with_one_connection_each_the_longest_idle_is_replaced() {
     assert_eq!(list_closed(), Vec::from_iter(0..32));
 }
 
+/// KB680.
+#[tokio::test]
+async fn further_connections_of_a_client_replace_only_its_own() {
+    let fixture = Fixture::start_with_limits(build_limits()).await;
+    let mut idle_sockets = Vec::new();
+    for address in 10..73 {
+        let socket = open_socket(&fixture, [127, 0, 0, address]).await;
+        idle_sockets.push(socket.into_std().unwrap());
+    }
+    let mut streams = Vec::new();
+    for _ in 0..5 {
+        let sender = open_http2(&fixture, 1 << 16).await;
+        streams.push(send_request(&sender, "/v1/blocks", &[]).await.unwrap());
+    }
+    for mut socket in idle_sockets {
+        let error = socket.read(&mut [0]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::WouldBlock);
+    }
+}
+
+/// KB680.
+#[tokio::test]
+async fn probes_are_answered_on_a_connection_whose_requests_are_refused() {
+    let fixture = Fixture::start_with_limits(build_limits()).await;
+    let sender = open_http2(&fixture, 1 << 16).await;
+    let wait_for_proof = |_| send_request(&sender, "/v1/checkpoints/9?timeout_ms=60000", &[]);
+    let mut responses = FuturesUnordered::from_iter((0..900).map(wait_for_proof));
+    assert_eq!(responses.next().await.unwrap().unwrap().status(), 429);
+    for path in ["/v1/status?peers=false", "/livez", "/readyz", "/metrics"] {
+        let response = send_request(&sender, path, &[]).await.unwrap();
+        assert_eq!(response.status(), 200, "{path}");
+    }
+}
+
+/// KB680.
+#[tokio::test]
+async fn a_handshake_finishes_while_the_io_thread_is_busy() {
+    let authority = Authority::new();
+    let fixture = authority.start_server(build_limits()).await;
+    let probe = || authority.configure_client().build().unwrap();
+    fixture.get_as(&probe(), "/livez").await.unwrap();
+    let request = probe().get(format!("{}/livez", fixture.url));
+    let request = request.timeout(std::time::Duration::from_millis(LONG_TIMEOUT_MS));
+    let send_request = || {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { request.send().await.unwrap().status() })
+    };
+    // The server runs on this thread.
+    assert_eq!(std::thread::spawn(send_request).join().unwrap(), 200);
+}
+
 #[tokio::test]
 async fn incomplete_handshakes_displace_no_authenticated_connection() {
     let authority = Authority::new();

@@ -16,7 +16,7 @@ pub(crate) use self::trace_file::TraceFile;
 use crate::Error;
 use crate::health::{NonVoters, get_unready_reason};
 use crate::state::SharedState;
-use crate::threads::{Threads, lower_thread_priority};
+use crate::threads::{ThreadPriority, Threads, lower_thread_priority};
 
 /// Traces beyond this many are dropped, so a hung disk delays nothing.
 const QUEUE_LENGTH: usize = 256;
@@ -62,7 +62,7 @@ struct Worker {
 
 impl Worker {
     fn run_loop(mut self, receiver: &Receiver<SlotTrace>) {
-        lower_thread_priority();
+        lower_thread_priority(ThreadPriority::Background);
         loop {
             let received = receiver.recv_timeout(READINESS_INTERVAL);
             let committee = self.state.get_committee();

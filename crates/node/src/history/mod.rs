@@ -18,7 +18,7 @@ use self::queue::RequestQueue;
 use crate::config::HistoryConfig;
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
-use crate::threads::{Threads, lower_thread_priority};
+use crate::threads::{ThreadPriority, Threads, lower_thread_priority};
 use crate::{Config, Error};
 
 /// Unused budget accumulates for this long.
@@ -118,7 +118,7 @@ impl Shared {
     }
 
     fn serve_local_requests(&self) {
-        lower_thread_priority();
+        lower_thread_priority(ThreadPriority::Background);
         let reader = &self.state.reader;
         while let Some((peer, request)) = self.local_requests.take_request() {
             match &self.cold_requests {
@@ -131,7 +131,7 @@ impl Shared {
     }
 
     fn serve_cold_requests(&self) {
-        lower_thread_priority();
+        lower_thread_priority(ThreadPriority::Background);
         while let Some((peer, request)) = self
             .cold_requests
             .as_ref()
