@@ -134,6 +134,11 @@ impl Run {
         self.get_signers()?.find_key(index)
     }
 
+    /// Selects the transfers that their member's previous key has signed, as far as that is recorded.
+    pub(crate) fn select_previous_key(&self) -> Selection {
+        (self.get_signers()).map_or_else(Selection::default, Signers::select_previous_key)
+    }
+
     /// Returns the debtor of all its transfers.
     pub fn get_member(&self) -> MemberId {
         self.0.member

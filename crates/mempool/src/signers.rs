@@ -42,6 +42,10 @@ impl Signers {
         groups.find_map(|(key, selection)| selection.contains(index).then_some(*key))
     }
 
+    pub fn select_previous_key(&self) -> Selection {
+        (self.previous.as_deref()).map_or_else(Selection::default, |(_, selection)| *selection)
+    }
+
     /// Returns the signers of a run that has only the transfers in `kept`.
     pub fn extract_selection(&self, kept: Selection) -> Self {
         let renumber = |&(key, selection): &(PublicKey, Selection)| {

@@ -1,14 +1,14 @@
 //! Signature verification against a configuration.
 
+mod key_overlap;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::key_overlap::verify_with_either_key;
 use crate::ed25519::{Backend, SignedMessage};
 use crate::transfer::build_transfer_message;
 use crate::{Coin, CoinShare, Configuration, PublicKey, Signature, TransferRef, ValidatorIndex};
-
-/// A member's signatures that are tried with one of its two keys together.
-const OVERLAP_CHUNK_LENGTH: usize = 128;
 
 /// A validator's signature on a message, not verified yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,29 +120,12 @@ impl GenesisVerifier {
                 Some(previous_key) => overlaps.entry(previous_key).or_default().push(item),
             }
         }
+        let verify_all = |items: &[SignedMessage<'_>]| Backend::detect_fastest().verify_all(items);
         let verify_overlap = |(previous_key, items): (&PublicKey, Vec<_>)| {
-            (items.chunks(OVERLAP_CHUNK_LENGTH))
-                .all(|chunk| verify_with_either_key(chunk, previous_key))
+            verify_with_either_key(&items, previous_key, verify_all)
         };
-        Some(
-            Backend::detect_fastest().verify_all(&items)
-                && overlaps.into_iter().all(verify_overlap),
-        )
+        Some(verify_all(&items) && overlaps.into_iter().all(verify_overlap))
     }
-}
-
-/// Returns whether each of `items` is valid under its own key or under `previous_key`. A transfer does not
-/// name its key, but adjacent ones mostly have the same.
-fn verify_with_either_key(items: &[SignedMessage<'_>], previous_key: &PublicKey) -> bool {
-    let backend = Backend::detect_fastest();
-    let verify_with_one_key = |items: &[SignedMessage<'_>]| {
-        let with_previous_key = items.iter().map(|item| SignedMessage {
-            public_key: previous_key,
-            ..*item
-        });
-        backend.verify_all(items) || backend.verify_all(&Vec::from_iter(with_previous_key))
-    };
-    verify_with_one_key(items) || (items.len() > 1 && items.chunks(1).all(verify_with_one_key))
 }
 
 impl Configuration {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use delmora_mempool::{Overload, Run, Selection};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainState, TransferRef, Verifier, find_invalid};
+use delmora_types::{ChainState, Configuration, TransferRef, Verifier, find_invalid};
 use futures_util::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -30,6 +30,9 @@ use crate::isolation::scheduler::WorkClass;
 const JOB_WEIGHT: usize = 512;
 /// The transfers of a bundle that cost as much as one signature.
 const BUNDLED_TRANSFERS_PER_WEIGHT: usize = 4;
+/// What a signature weighs whose member has two keys, since it may be verified alone with each. A whole
+/// run still fits into a job.
+const TWO_KEY_WEIGHT: usize = JOB_WEIGHT / Run::MAX_TRANSFERS;
 /// What a request weighs in a shared job besides its transfers: the cost of finding that it is the
 /// one with a bad signature.
 const REQUEST_WEIGHT: usize = 8;
@@ -61,18 +64,28 @@ type SharedJobs = Batcher<QueuedCandidates, Option<Admissions>>;
 /// Part of a request on its way through admission.
 type Chunk<'a> = Vec<ScreenedCandidate<'a>>;
 
-fn compute_weight(candidate: &Candidate) -> usize {
+fn compute_weight(candidate: &Candidate, configuration: &Configuration) -> usize {
     let count = candidate.get_transfer_count();
     match candidate {
-        Candidate::Run(run) if run.get_transfer(0).get_bundle().is_none() => count,
+        Candidate::Run(run) if run.get_transfer(0).get_bundle().is_none() => {
+            let member = configuration.find_member(run.get_member());
+            match member.is_some_and(|member| member.previous_key.is_some()) {
+                true => count * TWO_KEY_WEIGHT,
+                false => count,
+            }
+        }
         _ => 1 + count / BUNDLED_TRANSFERS_PER_WEIGHT,
     }
 }
 
 /// Removes the candidates of one job from the front of `candidates`, and returns them with their weight.
-fn split_part<'a>(candidates: &mut &'a [Candidate]) -> (&'a [Candidate], usize) {
+fn split_part<'a>(
+    candidates: &mut &'a [Candidate],
+    configuration: &Configuration,
+) -> (&'a [Candidate], usize) {
     let (mut count, mut total_weight) = (0, 0);
-    while let Some(weight) = candidates.get(count).map(compute_weight)
+    while let Some(weight) =
+        (candidates.get(count)).map(|candidate| compute_weight(candidate, configuration))
         && total_weight + weight <= JOB_WEIGHT
     {
         (count, total_weight) = (count + 1, total_weight + weight);
@@ -137,7 +150,10 @@ impl Admitter {
                 candidates = &candidates[1..];
                 continue;
             }
-            let (part, weight) = split_part(&mut candidates);
+            let (part, weight) = split_part(
+                &mut candidates,
+                self.reader.get_chain_state().get_configuration(),
+            );
             let part = (self.admit_part(caller, part, &copies, weight, policy, deadline)).await?;
             if !part.has_refusal(Overload::Verification) {
                 deadline = Instant::now() + MAX_QUEUE_TIME;

@@ -86,13 +86,12 @@ impl Backlog {
         seal
     }
 
-    fn join_parts(
-        &mut self,
-        request: &SealRequest<'_>,
-        mut parts: Vec<(Queued, Run)>,
-    ) -> (Batch, u64) {
-        // Adjacent transfers share their Merkle paths in a response.
-        parts.sort_by_key(|(queued, _)| queued.get_member());
+    fn join_parts(&mut self, request: &SealRequest<'_>, parts: Vec<(Queued, Run)>) -> (Batch, u64) {
+        let mut parts = Vec::from_iter(parts.into_iter().flat_map(split_by_key));
+        // Adjacent transfers share their Merkle paths in a response, and those of one key a verification.
+        parts.sort_by_key(|(queued, run)| {
+            (queued.get_member(), run.select_previous_key().is_empty())
+        });
         let batch =
             Batch::concatenate(&Vec::from_iter(parts.iter().map(|(_, run)| run.as_batch())));
         let oldest_ms = parts.iter().map(|(queued, _)| queued.submitted_ms).min();
@@ -104,6 +103,15 @@ impl Backlog {
         });
         (batch, oldest_ms.expect("a group has a part"))
     }
+}
+
+/// Splits a part that both keys of its member have signed.
+fn split_by_key((mut queued, run): (Queued, Run)) -> impl Iterator<Item = (Queued, Run)> {
+    let previous = queued.run.select_previous_key() & queued.get_selection();
+    let other = (previous != queued.get_selection()).then(|| queued.split_off(previous));
+    let other = other.flatten().map(|other| (other.clone(), other.to_run()));
+    let run = other.as_ref().map_or(run, |_| queued.to_run());
+    other.into_iter().chain([(queued, run)])
 }
 
 /// Drops the transfers of `queued` that have taken effect, and defers those that must wait. Returns how

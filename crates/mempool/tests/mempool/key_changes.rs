@@ -93,8 +93,8 @@ impl Origin {
         self.backlog.apply_configuration(configuration, true);
     }
 
-    /// Returns the first byte of each queued id. Every signature must be valid.
-    fn seal_ids(&mut self) -> BTreeSet<u8> {
+    /// Returns the first byte of each queued id, in the order of the batches. Every signature must be valid.
+    fn seal_ids(&mut self) -> Vec<u8> {
         let configuration = self.chain.ledger.state.get_configuration();
         let request = SealRequest {
             own_index: ValidatorIndex(0),
@@ -109,7 +109,7 @@ impl Origin {
             separates_copies: false,
             is_reachable: &|_| true,
         };
-        let mut ids = BTreeSet::new();
+        let mut ids = Vec::new();
         while self.backlog.get_queued_bytes() > 0 {
             for (batch, _) in (self
                 .backlog
@@ -194,8 +194,36 @@ fn a_retirement_keeps_exactly_the_bodies_that_were_submitted_with_the_new_key() 
         };
         let pending = BTreeSet::from_iter((0..ID_COUNT).filter(is_pending));
         assert_eq!(pending, expected, "seed {seed}");
-        assert_eq!(origin.seal_ids(), expected, "seed {seed}");
+        assert_eq!(
+            BTreeSet::from_iter(origin.seal_ids()),
+            expected,
+            "seed {seed}"
+        );
     }
+}
+
+/// KB697.
+#[test]
+fn a_batch_has_the_transfers_of_each_key_together() {
+    let mut origin = Origin::new();
+    let network = &origin.chain.network;
+    let network_id = network.genesis.get_network_id();
+    let keys = [
+        network.member_keys[0].secret_key.clone(),
+        SecretKey::from_seed([100; 32]),
+    ];
+    let rotation = Operation::RotateMemberKey {
+        id: MemberId(0),
+        public_key: keys[1].get_public_key(),
+    };
+    let change = Change::new(&network.genesis, 1, vec![rotation], u64::MAX);
+    let approvals = network.sign_message(&change.build_approval_message(&network_id), 3);
+    origin.apply_record(&GovernanceRecord::Change { change, approvals });
+    for ids in [0..5, 5..6, 6..7, 7..10] {
+        let sign_body = |id| build_body(0, id).sign(&network_id, &keys[usize::from(id % 2)]);
+        origin.submit_transfers(&Vec::from_iter(ids.map(|id| sign_body(id).unwrap())));
+    }
+    assert_eq!(origin.seal_ids(), [0, 2, 4, 6, 8, 1, 3, 5, 7, 9]);
 }
 
 /// KB480. A second verification would find these signatures invalid.
