@@ -5,6 +5,7 @@ use std::time::Duration;
 use delmora_types::api::TransferStatus;
 use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep_until};
 
 use super::answer::Answer;
 use crate::error::ApiError;
@@ -46,27 +47,34 @@ pub(super) fn limit_waiting_expiries(
 }
 
 /// Replaces the answer at each index by `expired` with the certificate of its claim, or else makes it retryable.
+///
+/// From `wait_until` on, an impairment of this validator ends the wait. Otherwise the peers answer within
+/// a round trip, so a request with a short timeout gets its proofs too.
 pub(super) async fn attach_absences(
     state: &State,
     caller: &Caller,
     answers: &mut [Answer],
     claims: &[(usize, AbsenceClaim)],
+    wait_until: Option<Instant>,
 ) -> Result<(), ApiError> {
     let mut outcome = Ok(());
     for part in claims.chunks(AbsenceClaim::MAX_COUNT) {
         let (indices, claims): (Vec<_>, Vec<_>) = part.iter().copied().unzip();
         if outcome.is_ok() {
-            outcome = certify_absences(state, caller, claims)
-                .await
-                .map(|certificates| {
-                    for ((index, claim), certificate) in part.iter().zip(certificates) {
-                        answers[*index] = Answer::from_absence(
-                            claim.key,
-                            claim.expires_at_ms == AbsenceClaim::WHOLE_ID,
-                        );
-                        answers[*index].result.absence = Some(certificate);
-                    }
-                });
+            let result = tokio::select! {
+                biased;
+                result = certify_absences(state, caller, claims) => result,
+                Some(error) = wait_for_impairment(state, wait_until) => Err(error),
+            };
+            outcome = result.map(|certificates| {
+                for ((index, claim), certificate) in part.iter().zip(certificates) {
+                    answers[*index] = Answer::from_absence(
+                        claim.key,
+                        claim.expires_at_ms == AbsenceClaim::WHOLE_ID,
+                    );
+                    answers[*index].result.absence = Some(certificate);
+                }
+            });
         }
         if let Err(error) = &outcome {
             indices
@@ -75,6 +83,15 @@ pub(super) async fn attach_absences(
         }
     }
     outcome
+}
+
+/// Returns an error once `wait_until` has passed and the validator is impaired, as each one is in a halt.
+async fn wait_for_impairment(state: &State, wait_until: Option<Instant>) -> Option<ApiError> {
+    sleep_until(wait_until?).await;
+    let mut impairment = state.impairment.subscribe();
+    impairment.wait_for(Option::is_some).await.ok()?;
+    let detail = "this validator is impaired, and no absence was attested within timeout_ms";
+    Some(ApiError::service_unavailable(detail))
 }
 
 /// Adds the certificate of its claim to the answer at each index, which has the receipt of a later use.

@@ -63,6 +63,6 @@ pub(crate) async fn look_up_claims(
     answers
         .iter_mut()
         .for_each(|answer| answer.compare_bodies(None));
-    attach_absences(state, caller, &mut answers, &absences).await?;
+    attach_absences(state, caller, &mut answers, &absences, None).await?;
     Ok(answers.into_iter().map(|answer| answer.result).collect())
 }

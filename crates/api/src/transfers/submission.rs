@@ -237,15 +237,19 @@ impl Submission<'_> {
         for (index, transfer) in iter_transfers(candidates) {
             answers[index].compare_bodies(Some(transfer));
         }
+        let wait_until = self.arrival + self.wait_timeout;
         if state.get_tip().get_absence_rules().is_none() {
-            return version_3::submission::prove_repeats(state, caller, candidates, answers).await;
+            return version_3::submission::prove_repeats(
+                state, caller, wait_until, candidates, answers,
+            )
+            .await;
         }
         let expired = iter_transfers(candidates)
             .filter(|(index, _)| answers[*index].result.status == Expired);
         let claims = Vec::from_iter(
             expired.map(|(index, transfer)| (index, answers[index].select_claim(transfer.into()))),
         );
-        let _ = attach_absences(state, caller, answers, &claims).await;
+        let _ = attach_absences(state, caller, answers, &claims, Some(wait_until)).await;
         Vec::new()
     }
 }

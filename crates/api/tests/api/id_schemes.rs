@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use delmora_types::api::TransferStatus::*;
-use delmora_types::api::{LookupRequest, TransferResult};
+use delmora_types::api::{Impairment, LookupRequest, TransferResult};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{AbsenceClaim, Outcome, Slot, Transfer, TransferBody, View};
 use futures_util::future::join_all;
@@ -89,6 +89,7 @@ test_each_scheme! {
     transfers_that_expire_together_share_attestations,
     open_attestation_requests_for_history_delay_none_for_the_live_index,
     full_attestation_requests_of_one_client_are_open_concurrently,
+    in_a_halt_the_timeout_ends_the_wait_for_an_absence,
     no_replay_contradicts_an_answer,
 }
 
@@ -350,6 +351,21 @@ async fn transfers_that_expire_together_share_attestations(scheme: IdScheme) {
         assert_proved(&fixture, &result, transfer);
     }
     assert!(fixture.backend.ledger.lock().assertions.len() < 20);
+}
+
+/// KB527.
+async fn in_a_halt_the_timeout_ends_the_wait_for_an_absence(scheme: IdScheme) {
+    let fixture = scheme.start_fixture().await;
+    advance_time(&fixture, WINDOW_MS);
+    let transfers = [sign_payment(&fixture, scheme.build_id(0), 100, 0)];
+    let halted_peers = fixture.backend.attestation_lock.write().await;
+    fixture.api.set_impairment(Some(Impairment::Isolated));
+    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
+    let short = fixture.start_submit(&transfers, 100);
+    wait_until(|| short.is_finished()).await;
+    assert_eq!(get_statuses(&short.await.unwrap()), [Overloaded]);
+    drop(halted_peers);
+    assert_proved(&fixture, &waiting.await.unwrap()[0], &transfers[0]);
 }
 
 async fn open_attestation_requests_for_history_delay_none_for_the_live_index(scheme: IdScheme) {

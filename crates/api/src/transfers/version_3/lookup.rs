@@ -96,7 +96,7 @@ pub(in crate::transfers) async fn look_up_claims(
         has_receipts.then_some(WorkClass::Receipt),
     )
     .await?;
-    attach_absences(state, caller, &mut answers, &absences).await?;
+    attach_absences(state, caller, &mut answers, &absences, None).await?;
     searched_uses.retain(|(index, claim)| {
         let receipt = answers[*index].result.receipt.as_ref();
         receipt.is_some_and(|receipt| !receipt.precedes_deadline(*claim, parameters))

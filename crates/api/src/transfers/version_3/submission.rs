@@ -72,6 +72,7 @@ pub(in crate::transfers) async fn confirm_answers(
 pub(in crate::transfers) async fn prove_repeats(
     state: &State,
     caller: &Caller,
+    wait_until: Instant,
     candidates: &[Candidate],
     answers: &mut [Answer],
 ) -> Vec<usize> {
@@ -113,7 +114,7 @@ pub(in crate::transfers) async fn prove_repeats(
             unproved.push(index);
         }
     }
-    let _ = attach_absences(state, caller, answers, &claims).await;
+    let _ = attach_absences(state, caller, answers, &claims, Some(wait_until)).await;
     unproved
 }
 
