@@ -11,7 +11,8 @@ use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::send_queue::{Lane, QueuedTransfer, SendQueue};
 use super::timing::{
-    DRAIN_TIMEOUT_COUNT, MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing,
+    DRAIN_TIMEOUT_COUNT, MAX_STALL_TIMEOUT, MERGE_AGE, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT,
+    Timing,
 };
 use super::transfer_map::TransferMap;
 use super::window::Window;
@@ -53,6 +54,8 @@ pub(super) enum Role {
     Canary { resend_at: Time, queued_at: Time },
     /// Nothing: the active validator, which was the first to get them, still holds them.
     Copy,
+    /// Like `Copy`, for the newest transfer, which replaces a canary once the bank has no new one.
+    LateCanary,
     /// They go to the next validator of the referral.
     Referred(Referral),
     /// Nothing: another request, or the queue, holds them too.
@@ -80,10 +83,12 @@ pub(super) struct Submission {
     pub waiting_since: Time,
     /// The highest proved slot when it was sent. A receipt up to that is of a repeat.
     pub known_slot: Slot,
+    /// The highest slot that the active validator had claimed then. It affects only the order of the queue.
+    pub claimed_slot: Slot,
     /// When its validator last finalized an earlier request.
     progress_at: Time,
     pub byte_count: usize,
-    /// Whether all of its transfers had expired when it was sent.
+    /// Whether all of its transfers have expired.
     is_expired: bool,
     /// The latest deadline of its transfers.
     pub deadline: Time,
@@ -93,6 +98,8 @@ pub(super) struct Backlog {
     timing: Timing,
     /// The highest proved slot.
     pub proved_slot: Slot,
+    /// The finalized slot that the active validator claims.
+    pub claimed_slot: Slot,
     /// The latest `waiting_since` of a request that the active validator has finalized.
     pub finalized_since: Time,
     /// Every unresolved transfer, except those of referred requests.
@@ -106,6 +113,8 @@ pub(super) struct Backlog {
     pub window: Window,
     /// No skipped request is copied before this time.
     next_copy_at: Time,
+    /// Whether the caller has ended a transfer since the last poll.
+    pub has_proved_expiries: bool,
 }
 
 impl Backlog {
@@ -113,6 +122,7 @@ impl Backlog {
         Self {
             timing,
             proved_slot: Slot(0),
+            claimed_slot: Slot(0),
             finalized_since: Time::ZERO,
             entries: TransferMap::default(),
             transfer_count: 0,
@@ -121,6 +131,7 @@ impl Backlog {
             submissions: BTreeMap::new(),
             window: Window::default(),
             next_copy_at: Time::ZERO,
+            has_proved_expiries: false,
         }
     }
 
@@ -242,6 +253,15 @@ impl Backlog {
             .min()
     }
 
+    /// Returns since when the active validator's oldest request waits whose transfers can still take effect.
+    pub fn find_open_since(&self) -> Option<Time> {
+        let is_open = |submission: &&Submission| {
+            matches!(submission.role, Role::Active { .. }) && !submission.is_expired
+        };
+        let submission = self.submissions.values().find(is_open)?;
+        Some(submission.due_at.max(self.finalized_since))
+    }
+
     /// Returns the endpoints that the oldest transfer was sent to.
     pub fn get_oldest_holders(&self) -> EndpointSet {
         (self.entries.get_first()).map_or_else(EndpointSet::default, |(_, entry)| entry.holders)
@@ -276,6 +296,16 @@ impl Backlog {
     pub fn find_newest_transfer(&self) -> Option<TransferId> {
         let mut ids = ((0..self.transfer_count).rev().map(TransferId)).take(MAX_SKIPPED_COUNT);
         ids.find(|id| self.queue.is_timely(*id) && self.entries[*id].waiting_since.is_none())
+    }
+
+    /// Returns the newest transfer if it was sent, has waited since `max_waiting_since`, and is not the only one.
+    pub fn find_late_canary(&self, max_waiting_since: Time) -> Option<TransferId> {
+        let (id, entry) = self.entries.find_last()?;
+        (entry.waiting_since? <= max_waiting_since && self.has_earlier_transfer(id)).then_some(id)
+    }
+
+    pub fn has_earlier_transfer(&self, id: TransferId) -> bool {
+        (self.entries.get_first()).is_some_and(|(first, _)| first < id)
     }
 
     /// Sends the queued transfer `id` to `endpoint` alone. The active validator is not responsible for it before `timeout` has passed.
@@ -324,7 +354,8 @@ impl Backlog {
         for id in transfers {
             if let Some(entry) = self.entries.get_mut(*id) {
                 entry.waiting_since = Some(outbox.now);
-                entry.ends_request = Some(id) == transfers.last();
+                entry.ends_request =
+                    Some(id) == transfers.last() && outbox.now < entry.submitted_at + MERGE_AGE;
                 entry.resubmission_count += 1;
                 outbox.counters.resubmitted_transfer_count += 1;
             }
@@ -344,6 +375,7 @@ impl Backlog {
             .find_sendable()
             .expect("flow control permits a request");
         let max_bytes = self.window.get_request_bytes(lane);
+        self.queue.record_request(lane);
         let (mut transfers, mut byte_count) = (Vec::new(), 0);
         while transfers.len() < MAX_REQUEST_TRANSFER_COUNT
             && byte_count < max_bytes
@@ -412,6 +444,7 @@ impl Backlog {
                 due_at,
                 waiting_since,
                 known_slot: self.proved_slot,
+                claimed_slot: self.claimed_slot,
                 progress_at: Time::ZERO,
                 byte_count,
                 is_expired,
@@ -474,6 +507,31 @@ impl Backlog {
         Some(submission)
     }
 
+    /// Moves the requests whose deadline has passed to the window of the expired ones, since their proofs
+    /// can take long. Cancels those whose transfers have all ended, which spares the validators those proofs.
+    pub fn expire_requests(&mut self, outbox: &mut Outbox) {
+        for submission in self.submissions.values_mut() {
+            if !submission.is_expired && outbox.poll_timer(submission.deadline) {
+                submission.is_expired = true;
+                if matches!(submission.role, Role::Active { .. }) {
+                    self.window.remove_request(submission.byte_count, false);
+                    self.window.add_request(submission.byte_count, true);
+                }
+            }
+        }
+        if !std::mem::take(&mut self.has_proved_expiries) {
+            return;
+        }
+        let ended = self.submissions.iter().filter(|(_, submission)| {
+            let is_unresolved = |id: &TransferId| self.is_unresolved(submission, *id);
+            submission.is_expired && !submission.transfers.iter().any(is_unresolved)
+        });
+        for id in Vec::from_iter(ended.map(|(id, _)| *id)) {
+            self.close_submission(id);
+            outbox.actions.push(Action::Cancel(id));
+        }
+    }
+
     /// Ends the current route. Its requests stay open. `get_resend_time` maps the `waiting_since` of
     /// each to the time from which its transfers are resubmitted.
     pub fn drain_route(&mut self, get_resend_time: impl Fn(Time) -> Time) {
@@ -483,7 +541,7 @@ impl Backlog {
                     let resend_at = get_resend_time(submission.waiting_since);
                     submission.role = Role::Draining { resend_at };
                 }
-                Role::Copy => submission.role = Role::Redundant,
+                Role::Copy | Role::LateCanary => submission.role = Role::Redundant,
                 _ => {}
             }
         }
@@ -580,11 +638,13 @@ impl Backlog {
 
     /// Copies the oldest request that the active validator has skipped to the first of `rank_standbys`.
     /// It counts as skipped once a request that is `margin` newer is finalized.
-    /// Each further copy goes to another standby, after twice the margin. Returns whether to call it again.
+    /// Each further copy goes to another standby, after twice the margin. No copy follows one to a slow standby
+    /// for that one's `get_pause`. Returns whether to call it again.
     pub fn copy_skipped_request(
         &mut self,
         margin: Duration,
         rank_standbys: impl FnOnce(EndpointSet) -> Vec<EndpointIndex>,
+        get_pause: impl FnOnce(EndpointIndex) -> Duration,
         outbox: &mut Outbox,
     ) -> bool {
         let (now, backoff) = (outbox.now, Backoff::new(margin, margin.max(POLL_TIMEOUT)));
@@ -622,6 +682,10 @@ impl Backlog {
             true => standbys[copy_count as usize % standbys.len()],
             false => standbys[0],
         };
+        let pause = get_pause(endpoint);
+        if !pause.is_zero() {
+            self.next_copy_at = self.next_copy_at.max(now + pause);
+        }
         let role = match copy_count {
             0 => Role::Copy,
             _ => Role::Redundant,
