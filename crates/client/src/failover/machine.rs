@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use delmora_types::api::FlowState;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::backlog::{Backlog, Referral, Role, Submission};
 use super::backoff::Backoff;
@@ -12,6 +14,7 @@ use super::message::{
 };
 use super::outbox::Outbox;
 use super::selector::Selector;
+use super::send_queue::Lane;
 use super::send_schedule::SendSchedule;
 use super::timing::{
     EARLY_SEND_INTERVAL, EXPIRED_BACKOFF, MAX_RETRY_AFTER, MAX_STALL_TIMEOUT, POLL_TIMEOUT,
@@ -68,7 +71,7 @@ impl Failover {
             backlog: Backlog::new(timing),
             selector: Selector::new(config.regions, timing),
             schedule: SendSchedule::new(config.slot_interval),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(),
             linger_until: Time::ZERO,
             emptied_at: Time::ZERO,
             overload_backoff: RETRY_BACKOFF,
@@ -83,6 +86,22 @@ impl Failover {
     /// standbys, have declined it.
     pub fn set_max_faults(&mut self, max_faults: usize) {
         self.max_faults = max_faults;
+    }
+
+    /// Seeds the jitter of the backoffs. Banks that share validators need different seeds.
+    pub fn set_jitter_seed(&mut self, seed: u64) {
+        self.outbox.random = SmallRng::seed_from_u64(seed);
+    }
+
+    /// Asks `is_broken` about the connection to each endpoint whose probe is overdue, and tells it whether another
+    /// endpoint answers. Call it before [`Self::poll_actions`]. A connection that is not broken is replaced only
+    /// after 64 s without an answer.
+    pub fn check_connections(
+        &mut self,
+        now: Time,
+        is_broken: impl FnMut(EndpointIndex, bool) -> bool,
+    ) {
+        self.selector.endpoints.check_connections(now, is_broken);
     }
 
     /// Queues a transfer. It ends exactly once: in [`Self::handle_response`], by [`Action::Abandon`], or in [`Self::remove_transfer`].
@@ -123,6 +142,7 @@ impl Failover {
 
     /// Ends a transfer whose outcome the caller has proved. Returns `false` if it has ended, or was declined.
     pub fn remove_transfer(&mut self, id: TransferId) -> bool {
+        self.backlog.has_proved_expiries = true;
         self.backlog.remove_transfer(id).is_some()
     }
 
@@ -160,6 +180,11 @@ impl Failover {
         if let Some(endpoint) = endpoint.or_else(|| Some(self.selector.endpoints.find_probe(id)?.0))
         {
             self.selector.record_flow_state(now, endpoint, flow_state);
+            if let Some(progress) = flow_state.progress
+                && endpoint == self.get_active_endpoint()
+            {
+                self.backlog.claimed_slot = progress.finalized_slot;
+            }
         }
     }
 
@@ -186,8 +211,8 @@ impl Failover {
         self.outbox.now = now;
         let submission = self.backlog.close_submission(id);
         let endpoint = submission.as_ref().map(|submission| submission.endpoint);
-        let Some(endpoint) =
-            endpoint.or_else(|| self.selector.endpoints.handle_response(now, id, &result))
+        let Some(endpoint) = endpoint
+            .or_else(|| (self.selector.endpoints).handle_response(id, &result, &mut self.outbox))
         else {
             return Vec::new();
         };
@@ -280,9 +305,7 @@ impl Failover {
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
         let (mut first_attempt_at, longest_wait) = (None, self.get_longest_wait());
-        let needs_estimate = self.backlog.window.stated_bytes.is_none()
-            && matches!(submission.role, Role::Active { .. });
-        let submitted_at = needs_estimate
+        let submitted_at = matches!(submission.role, Role::Active { .. })
             .then(|| self.backlog.find_submission_time(&submission.transfers))
             .flatten();
         for (index, &id) in submission.transfers.iter().enumerate() {
@@ -323,7 +346,13 @@ impl Failover {
         if has_new_receipt {
             self.backlog.record_progress(now, endpoint, request_id);
         }
-        if let Some(submitted_at) = submitted_at.filter(|_| has_new_receipt) {
+        if let Some((submitted_at, slot)) = submitted_at.zip(receipt_slot) {
+            let is_late_repeat = slot <= submission.known_slot.max(submission.claimed_slot)
+                && submission.due_at > submitted_at + self.timing.get_late_threshold();
+            (self.backlog.queue).record_receipts(submission.transfers[0], is_late_repeat);
+        }
+        let needs_estimate = has_new_receipt && self.backlog.window.stated_bytes.is_none();
+        if let Some(submitted_at) = submitted_at.filter(|_| needs_estimate) {
             let (latency, period) = (
                 now.saturating_sub(submitted_at),
                 self.selector.get_window_period(),
@@ -374,6 +403,10 @@ impl Failover {
             Role::Copy if receipt_slot > Some(submission.known_slot.next()) => {
                 self.leave_slow_route(endpoint);
             }
+            Role::LateCanary if receipt_slot.is_some() => {
+                let (id, latency) = (submission.transfers[0], now - submission.due_at);
+                self.selector.record_late_canary(now, endpoint, id, latency);
+            }
             Role::Canary { .. } if !unresolved.is_empty() => {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
                 self.backlog
@@ -406,7 +439,7 @@ impl Failover {
             {
                 self.selector.record_needless_resend(now)
             }
-            Role::Canary { .. } | Role::Copy | Role::Redundant => {}
+            Role::Canary { .. } | Role::Copy | Role::LateCanary | Role::Redundant => {}
         }
         resolved
     }
@@ -427,6 +460,7 @@ impl Failover {
             self.outbox.actions.push(Action::Cancel(id));
             self.handle_response(now, id, Err(Failure::Unavailable));
         }
+        self.backlog.expire_requests(&mut self.outbox);
         self.backlog.abandon_transfers(
             self.submit_timeout,
             AbandonReason::Timeout,
@@ -464,22 +498,55 @@ impl Failover {
                 (self.backlog).is_blocked(is_window_stated && now < self.overload_backoff.ends_at);
             self.backlog.window.record_usage(now, is_blocked);
             // Otherwise a validator could prevent every comparison by keeping its window closed.
-            let is_held =
-                is_blocked && (is_window_stated || self.backlog.window.is_backlogged(now));
+            let is_held = is_blocked
+                && (is_window_stated || self.backlog.window.is_backlogged(now))
+                || now < self.get_gap_end();
             while is_held && self.try_send_canary(self.backlog.find_newest_transfer()) {}
-            if !self.poll_route() {
+            if !self.poll_late_canary() && !self.poll_route() {
                 break;
             }
         }
         let margin = self.selector.latency.max(2 * self.timing.slot_interval)
             + (self.timing).get_queueing_delay(self.backlog.window.open_bytes);
         let rank_standbys = |holders| self.selector.rank_standbys(holders);
+        let get_pause = |endpoint: usize| self.selector.endpoints.states[endpoint].overload_pause;
         while !self.selector.is_chain_backlogged(now)
             && self
                 .backlog
-                .copy_skipped_request(margin, rank_standbys, &mut self.outbox)
+                .copy_skipped_request(margin, rank_standbys, get_pause, &mut self.outbox)
         {}
         std::mem::take(&mut self.outbox.actions)
+    }
+
+    /// Compares the validators after the bank's last transfer was sent. Returns whether it replaced the route.
+    fn poll_late_canary(&mut self) -> bool {
+        let (now, previous) = (self.outbox.now, self.get_active_endpoint());
+        if let Some((endpoint, id)) = self.selector.poll_late_canary(&mut self.outbox)
+            && self.backlog.has_earlier_transfer(id)
+        {
+            self.outbox.counters.failover_count += 1;
+            self.selector.record_fault(now);
+            self.selector.start_route(now, endpoint);
+            self.backlog.clear_progress(previous);
+            self.drain_route(|_| now);
+            self.backlog.resubmit_retries(&mut self.outbox);
+            return true;
+        }
+        if (self.selector).needs_late_canary(now, || self.backlog.get_waiting_since())
+            && let Some(id) = (self.backlog)
+                .find_late_canary(now.saturating_sub(self.timing.get_late_threshold()))
+            && let Some(endpoint) = self.selector.start_late_canary(now)
+        {
+            self.outbox.counters.resubmitted_transfer_count += 1;
+            (self.backlog).send_submission(
+                endpoint,
+                vec![id],
+                Role::LateCanary,
+                now,
+                &mut self.outbox,
+            );
+        }
+        false
     }
 
     /// Returns whether it replaced the route.
@@ -533,7 +600,7 @@ impl Failover {
         self.backlog.drain_route(get_resend_time);
         self.schedule.clear_samples();
         self.overload_backoff.reset_delay();
-        self.linger_until = Time::ZERO;
+        (self.linger_until, self.emptied_at) = (Time::ZERO, Time::ZERO);
     }
 
     /// Returns when the next request is due, or `None` if nothing can be sent.
@@ -549,7 +616,23 @@ impl Failover {
             Some(send_at) => send_at,
             None => self.linger_until,
         };
-        Some(send_at.max(self.overload_backoff.ends_at))
+        Some((send_at.max(self.overload_backoff.ends_at)).max(self.get_gap_end()))
+    }
+
+    /// Returns the time before which no small request follows the open ones. So a validator that is slow, or
+    /// whose chain is halted, gets fewer and larger requests, and its first receipts end the wait.
+    fn get_gap_end(&self) -> Time {
+        let open_since = (self.backlog.find_open_since()).filter(|_| {
+            let queue = &self.backlog.queue;
+            queue.timely_bytes < Self::FULL_REQUEST_BYTES
+                && queue.iter_heads().all(|(lane, _)| lane == Lane::Timely)
+        });
+        let Some(open_since) = open_since else {
+            return Time::ZERO;
+        };
+        let pause = self.selector.endpoints.states[self.get_active_endpoint()].overload_pause;
+        self.emptied_at
+            + (self.timing).get_request_gap(self.emptied_at.saturating_sub(open_since), pause)
     }
 
     /// Sends `transfer` as a canary if one is due, and returns whether it did.
