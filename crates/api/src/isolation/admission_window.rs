@@ -26,21 +26,24 @@ const LATE_REQUEST_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct State {
+    /// The bytes of the requests that wait for admission.
+    queued_bytes: usize,
     /// The admitted bytes of the requests that wait for blocks.
     open_bytes: usize,
-    /// When each of those requests was admitted, ascending.
-    admission_times: VecDeque<Instant>,
+    /// When each request of either kind was received, ascending.
+    request_times: VecDeque<Instant>,
     /// The admitted bytes, which decay with [`QUEUE_TIME`], as of a time.
     recent_bytes: Option<(f64, Instant)>,
     delayed_at: Option<Instant>,
 }
 
 impl State {
-    /// Returns whether the open requests are late, and would be cheaper as a few large ones.
+    /// Returns whether the requests are late, and would be cheaper as a few large ones.
     fn has_late_small_requests(&self, now: Instant) -> bool {
-        let times = &self.admission_times;
+        let times = &self.request_times;
+        let max_bytes = times.len().saturating_sub(1) * SMALL_REQUEST_BYTES;
         (times.front()).is_some_and(|oldest| now - *oldest >= LATE_REQUEST_AGE)
-            && self.open_bytes < times.len().saturating_sub(1) * SMALL_REQUEST_BYTES
+            && self.queued_bytes + self.open_bytes < max_bytes
     }
 
     fn get_recent_bytes(&self, now: Instant) -> f64 {
@@ -53,23 +56,39 @@ impl State {
 /// It counts each transfer as if it were signed alone, as clients do.
 pub(crate) struct AdmissionWindow {
     state: Mutex<State>,
-    /// The requests that wait for blocks, of all connections.
+    /// The [`OpenRequest`]s of all connections.
     total_open_count: Arc<AtomicUsize>,
 }
 
-/// Admitted bytes that stay in the window until this is dropped.
-pub(crate) struct OpenBytes<'a> {
+/// A request that stays in the window until this is dropped.
+pub(crate) struct OpenRequest<'a> {
     window: &'a AdmissionWindow,
-    byte_count: usize,
-    admitted_at: Instant,
+    received_at: Instant,
+    queued_bytes: usize,
+    admitted_bytes: usize,
 }
 
-impl Drop for OpenBytes<'_> {
+impl OpenRequest<'_> {
+    /// Records that `byte_count` of its bytes were admitted, and the others refused.
+    pub fn record_admission(&mut self, byte_count: usize) {
+        let (mut state, now) = (self.window.state.lock(), Instant::now());
+        state.queued_bytes -= std::mem::take(&mut self.queued_bytes);
+        self.admitted_bytes += byte_count;
+        state.open_bytes += byte_count;
+        state.recent_bytes = Some((state.get_recent_bytes(now) + byte_count as f64, now));
+        if now - self.received_at >= QUEUE_TIME {
+            state.delayed_at = Some(now);
+        }
+    }
+}
+
+impl Drop for OpenRequest<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
-        state.open_bytes -= self.byte_count;
-        let index = (state.admission_times).partition_point(|time| *time < self.admitted_at);
-        state.admission_times.remove(index);
+        state.queued_bytes -= self.queued_bytes;
+        state.open_bytes -= self.admitted_bytes;
+        let index = (state.request_times).partition_point(|time| *time < self.received_at);
+        state.request_times.remove(index);
         self.window.total_open_count.fetch_sub(1, Relaxed);
     }
 }
@@ -83,38 +102,37 @@ impl AdmissionWindow {
         }
     }
 
-    /// Records that `byte_count` bytes of a request from `received_at` were admitted.
-    pub fn record_admission(&self, byte_count: usize, received_at: Instant) -> OpenBytes<'_> {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        state.open_bytes += byte_count;
-        state.admission_times.push_back(now);
+    /// Records a request of `byte_count` bytes that waits for admission.
+    pub fn open_request(&self, byte_count: usize, received_at: Instant) -> OpenRequest<'_> {
+        let mut state = self.state.lock();
+        state.queued_bytes += byte_count;
+        let index = (state.request_times).partition_point(|time| *time <= received_at);
+        state.request_times.insert(index, received_at);
         self.total_open_count.fetch_add(1, Relaxed);
-        state.recent_bytes = Some((state.get_recent_bytes(now) + byte_count as f64, now));
-        if now - received_at >= QUEUE_TIME {
-            state.delayed_at = Some(now);
-        }
-        OpenBytes {
+        OpenRequest {
             window: self,
-            byte_count,
-            admitted_at: now,
+            received_at,
+            queued_bytes: byte_count,
+            admitted_bytes: 0,
         }
     }
 
     /// Returns the bytes that the client should have open at most. Unless its requests are delayed,
     /// it may send `burst_bytes` at once, as after a failover.
     ///
-    /// While the server has many open requests, late small ones close the window. The client then
-    /// gathers its new transfers into one request, so a halt leaves a bounded number to answer.
+    /// Late small requests close the window if they are delayed, or the server has many. The client
+    /// then gathers its new transfers into one request, so a delay lowers the cost of a transfer.
     pub fn get_window_bytes(&self, burst_bytes: usize) -> usize {
         let (state, now) = (self.state.lock(), Instant::now());
-        if self.total_open_count.load(Relaxed) > MAX_OPEN_REQUEST_COUNT
-            && state.has_late_small_requests(now)
-        {
+        let is_delayed = (state.delayed_at).is_some_and(|time| now < time + DELAY_MEMORY);
+        let is_busy = is_delayed || self.total_open_count.load(Relaxed) > MAX_OPEN_REQUEST_COUNT;
+        if is_busy && state.has_late_small_requests(now) {
             return state.open_bytes;
         }
-        let min_bytes = match state.delayed_at {
-            Some(delayed_at) if now < delayed_at + DELAY_MEMORY => MIN_QUEUE_BYTES,
-            _ => burst_bytes,
+        let min_bytes = if is_delayed {
+            MIN_QUEUE_BYTES
+        } else {
+            burst_bytes
         };
         state.open_bytes + min_bytes.max(state.get_recent_bytes(now) as usize)
     }
@@ -129,11 +147,21 @@ mod tests {
     const BURST_BYTES: usize = 8_000_000;
     const STEP: Duration = Duration::from_millis(10);
 
+    fn admit_request(
+        window: &AdmissionWindow,
+        byte_count: usize,
+        delay: Duration,
+    ) -> OpenRequest<'_> {
+        let mut request = window.open_request(byte_count, Instant::now() - delay);
+        request.record_admission(byte_count);
+        request
+    }
+
     /// Admits `rate` bytes a second for 5 s, each after `delay`, and returns the window in MB.
     async fn measure_window(window: &AdmissionWindow, rate: usize, delay: Duration) -> usize {
         for _ in 0..500 {
             advance(STEP).await;
-            window.record_admission(rate / 100, Instant::now() - delay);
+            admit_request(window, rate / 100, delay);
         }
         window.get_window_bytes(BURST_BYTES) / 1_000_000
     }
@@ -153,7 +181,7 @@ mod tests {
         let total_count = Arc::<AtomicUsize>::default();
         let [small, large, other] = [(); 3].map(|()| AdmissionWindow::new(total_count.clone()));
         let admit = |window, byte_count, count| {
-            let admit = |_| AdmissionWindow::record_admission(window, byte_count, Instant::now());
+            let admit = |_| admit_request(window, byte_count, Duration::ZERO);
             Vec::from_iter((0..count).map(admit))
         };
         let is_open = |window: &AdmissionWindow| window.get_window_bytes(BURST_BYTES) > BURST_BYTES;
@@ -170,10 +198,22 @@ mod tests {
         assert_eq!(total_count.load(Relaxed), 19);
     }
 
+    /// KB15.
+    #[tokio::test(start_paused = true)]
+    async fn small_requests_that_wait_for_admission_close_the_window() {
+        let window = AdmissionWindow::new(Arc::default());
+        let mut requests = [(); 20].map(|()| window.open_request(1000, Instant::now()));
+        advance(LATE_REQUEST_AGE).await;
+        requests[0].record_admission(1000);
+        assert_eq!(window.get_window_bytes(BURST_BYTES), 1000);
+        drop(requests);
+        assert_eq!(window.get_window_bytes(BURST_BYTES), MIN_QUEUE_BYTES);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn bytes_that_wait_for_a_block_take_none_of_the_queue() {
         let window = AdmissionWindow::new(Arc::default());
-        let open_bytes = window.record_admission(1000, Instant::now());
+        let open_bytes = admit_request(&window, 1000, Duration::ZERO);
         advance(Duration::from_secs(60)).await;
         assert_eq!(window.get_window_bytes(BURST_BYTES), BURST_BYTES + 1000);
         drop(open_bytes);

@@ -59,6 +59,10 @@ impl Submission<'_> {
         let byte_count =
             count_transfers(candidates) * ELEMENT_BYTES + candidates.len() * Run::OVERHEAD_BYTES;
         (self.caller.reservation).add_bytes(byte_count, Priority::Admission)?;
+        let charged_bytes: usize =
+            (iter_transfers(candidates).map(|(_, transfer)| transfer.get_charged_size())).sum();
+        let window = &self.caller.connection.admission_window;
+        let mut open_request = window.open_request(charged_bytes, self.received_at);
         let copies = Arc::new(match self.has_receipts {
             true => find_copies(self.state, self.caller, candidates).await,
             false => Copies::default(),
@@ -66,18 +70,15 @@ impl Submission<'_> {
         // If the wait for decoding counted, a long queue there would make every request late.
         let admissions =
             (self.admit_transfers(candidates, copies, RepeatPolicy::AnswerFromIndex)).await?;
-        let charged_bytes: usize =
-            (iter_transfers(candidates).map(|(_, transfer)| transfer.get_charged_size())).sum();
         let byte_count =
             charged_bytes * admissions.count_admitted() / count_transfers(candidates).max(1);
-        let open_bytes = (self.caller.connection.admission_window)
-            .record_admission(byte_count, self.received_at);
+        open_request.record_admission(byte_count);
         let admitted_at_ms = admissions.time_ms;
         let is_backlogged = [Overload::Window, Overload::Bytes, Overload::Verification]
             .into_iter()
             .any(|cause| admissions.has_refusal(cause));
         self.wait_for_answers(&admissions.items).await?;
-        drop(open_bytes);
+        drop(open_request);
         let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
         if !unproved.is_empty() {
             let transfers = iter_transfers(candidates)
