@@ -2,6 +2,7 @@
 
 use crate::element::{Element, NAMESPACE_ATTRIBUTE};
 use crate::grammar::{ElementType, GRAMMAR};
+use crate::namespace::{encode_namespace, is_uri};
 use crate::reader::{Limits, MAX_NODE_COUNT, NODE_BYTES, parse_xml};
 use crate::validation::validate_element;
 use crate::{ParseError, Reason, ReasonCode};
@@ -208,22 +209,14 @@ impl Document {
         })
     }
 
-    /// Like [`Self::write_xml`], for a bank's parser. No URI has `|`, `{` or `}`, and libxml2 and expat fail on a
-    /// namespace that does. If there is one, those and `%` are percent-encoded in all, which keeps them distinct.
+    /// Like [`Self::write_xml`], for a bank's parser. If a namespace is no URI, all are percent-encoded.
     pub fn write_portable_xml(&self) -> String {
-        const SEPARATORS: [char; 3] = ['|', '{', '}'];
-        let xml = self.write_xml();
-        if !xml.contains(SEPARATORS) {
-            return xml;
+        if self.root.are_all_namespaces(is_uri) {
+            return self.write_xml();
         }
-        let (mut copy, mut has_separator) = (self.clone(), false);
-        copy.root.visit_namespaces(&mut |namespace| {
-            has_separator |= namespace.contains(SEPARATORS);
-            for character in ['%'].into_iter().chain(SEPARATORS) {
-                *namespace = namespace.replace(character, &format!("%{:X}", character as u8));
-            }
-        });
-        if has_separator { copy.write_xml() } else { xml }
+        let mut copy = self.clone();
+        (copy.root).visit_namespaces(&mut |namespace| *namespace = encode_namespace(namespace));
+        copy.write_xml()
     }
 
     /// Returns the XML, without prefixes or indentation.

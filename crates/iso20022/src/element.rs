@@ -17,6 +17,10 @@ pub(crate) struct Element {
     pub children: Vec<Element>,
 }
 
+fn is_declaration(attribute_name: &str) -> bool {
+    attribute_name.split(':').next() == Some(NAMESPACE_ATTRIBUTE)
+}
+
 /// Returns whether XML 1.0 can represent `character`.
 fn is_xml_character(character: char) -> bool {
     matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..)
@@ -141,10 +145,16 @@ impl Element {
             })
     }
 
+    /// Returns whether the value of each namespace declaration in the subtree satisfies `predicate`.
+    pub fn are_all_namespaces(&self, predicate: fn(&str) -> bool) -> bool {
+        (self.attributes.iter()).all(|(key, value)| !is_declaration(key) || predicate(value))
+            && (self.children.iter()).all(|child| child.are_all_namespaces(predicate))
+    }
+
     /// Yields the value of each namespace declaration in the subtree to `visit`.
     pub fn visit_namespaces(&mut self, visit: &mut impl FnMut(&mut String)) {
         for (key, value) in &mut self.attributes {
-            if key.split(':').next() == Some(NAMESPACE_ATTRIBUTE) {
+            if is_declaration(key) {
                 visit(value);
             }
         }

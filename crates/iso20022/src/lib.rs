@@ -11,6 +11,7 @@ mod element;
 mod error;
 mod grammar;
 mod message;
+mod namespace;
 mod plain;
 mod reader;
 mod status_report;

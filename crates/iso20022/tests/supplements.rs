@@ -148,8 +148,41 @@ fn a_delivered_namespace_has_no_separator_of_a_parser() {
 }
 
 #[test]
-#[should_panic = "KB840"]
 fn a_delivered_namespace_is_a_uri() {
-    let document = decode_content(r#"<a xmlns="no uri"></a>"#, 1).unwrap();
-    assert!(!document.write_portable_xml().contains("no uri"), "KB840");
+    let unchanged = [
+        "urn:a:b",
+        "http://u:p@a.example:80/b;c/%C3?d=e/f#g",
+        "a/b:c",
+        "/a:b",
+        "#a",
+    ];
+    let encoded = [
+        ("no uri", "no%20uri"),
+        ("http://a.example/é", "http://a.example/%C3%A9"),
+        ("urn:%zz", "urn:%25zz"),
+        ("a&amp;b#c", "a%26b#c"),
+        ("1:a", "1%3Aa"),
+        ("a#b#c", "a%23b%23c"),
+        ("//a:b", "%2F%2Fa%3Ab"),
+        ("x://a@b@c", "x%3A%2F%2Fa%40b%40c"),
+    ];
+    for (namespace, expected) in unchanged
+        .map(|text| (text, text))
+        .into_iter()
+        .chain(encoded)
+    {
+        let document = decode_content(&format!(r#"<a xmlns="{namespace}"></a>"#), 1).unwrap();
+        let xml = document.write_portable_xml();
+        assert!(xml.contains(&format!(r#"<a xmlns="{expected}">"#)), "{xml}");
+    }
+    let document = decode_content(
+        r#"<a xmlns:p="a b" xmlns:q="a%20b" p:c="1" q:c="2"></a>"#,
+        1,
+    )
+    .unwrap();
+    let xml = document.write_portable_xml();
+    assert!(
+        xml.contains(r#"="a%20b""#) && xml.contains(r#"="a%2520b""#),
+        "{xml}"
+    );
 }
