@@ -258,7 +258,7 @@ impl Backlog {
         let is_open = |submission: &&Submission| {
             matches!(submission.role, Role::Active { .. }) && !submission.is_expired
         };
-        Some(self.submissions.values().find(is_open)?.due_at)
+        Some(self.submissions.values().find(is_open)?.waiting_since)
     }
 
     /// Returns the endpoints that the oldest transfer was sent to.

@@ -69,7 +69,7 @@ pub(super) struct EndpointState {
     /// How long it is spared optional work, with jitter; zero unless it is slow. See [`get_overload_pause`].
     pub overload_pause: Duration,
     /// Before this time it gets only the probes that detect a failure or find a replacement.
-    paused_until: Time,
+    pub paused_until: Time,
     /// The size of its last padding, or 0 if it may have a new connection since, and when that was sent.
     pub padding_bytes: usize,
     pub padded_at: Option<Time>,

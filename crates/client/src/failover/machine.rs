@@ -594,8 +594,12 @@ impl Failover {
     fn leave_working_route(&mut self, endpoint: EndpointIndex) {
         let timeout = self.selector.get_stall_timeout()
             + (self.timing).get_queueing_delay(self.backlog.window.open_bytes);
-        self.selector.start_route(self.outbox.now, endpoint);
-        self.drain_route(|waiting_since| waiting_since + timeout);
+        // The wait in a halt is not that validator's, and resends would prolong the backlog.
+        let now = self.outbox.now;
+        let min_resend_at =
+            (now + MAX_STALL_TIMEOUT) * self.selector.is_chain_backlogged(now).into();
+        self.selector.start_route(now, endpoint);
+        self.drain_route(|waiting_since| min_resend_at.max(waiting_since + timeout));
     }
 
     fn drain_route(&mut self, get_resend_time: impl Fn(Time) -> Time) {

@@ -380,7 +380,12 @@ impl Selector {
         }
         if route.endpoint != HOME {
             let due_at = endpoints.get_probe_time(HOME, RECOVERY_PROBE_INTERVAL);
-            let avoided_until = endpoints.ranking.avoidances[HOME].ends_at;
+            // The banks that have left a busy home would otherwise overload it again together.
+            if outbox.now < endpoints.states[HOME].paused_until {
+                self.return_backoff.start_jittered_delay(outbox);
+            }
+            let avoided_until =
+                (endpoints.ranking.avoidances[HOME].ends_at).max(self.return_backoff.ends_at);
             endpoints.request_status_at(HOME, due_at.max(avoided_until), outbox);
         }
     }

@@ -278,9 +278,9 @@ impl Timing {
     }
 
     /// Returns the minimum gap between small requests while open ones have had no result for `wait`, at a validator
-    /// with `overload_pause`. It doubles with each request, since each holds that validator's memory until its answer.
+    /// with `overload_pause`. It triples with each request, since each holds that validator's memory until its answer.
     pub fn get_request_gap(self, wait: Duration, overload_pause: Duration) -> Duration {
-        (wait.saturating_sub(8 * self.slot_interval))
+        (2 * wait.saturating_sub(8 * self.slot_interval))
             .max(overload_pause / 2)
             .min(MAX_PAUSE)
     }

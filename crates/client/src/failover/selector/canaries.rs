@@ -37,7 +37,8 @@ impl Selector {
         state.answered_at.is_some()
             && state.impaired_at.is_none()
             && state.canary_backoff.ends_at <= now
-            && !self.is_chain_backlogged(now)
+            // A large bank may wait for its validator long after the chain has cleared the backlog of a halt.
+            && (!self.is_chain_backlogged(now) || self.is_backlogged && self.find_unproved_stall().is_none())
     }
 
     /// Returns whether `standby` was at the tip while the active validator is late, and since its canary is due.
