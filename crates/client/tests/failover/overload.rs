@@ -330,3 +330,27 @@ fn new_transfers_pass_only_a_backlog_that_is_paid_and_do_not_starve_it() {
     let passing_count = last - first + 1 - unpaid.len();
     assert!(passing_count <= 400, "{passing_count}");
 }
+
+/// KB680. The validator answers probes and finalizes a little, as one that many other banks saturate.
+#[test]
+fn a_large_bank_leaves_a_saturated_validator_during_the_backlog_of_a_halt() {
+    let mut network = Network::start("aab", 4);
+    (network.transfer_bytes, network.is_halted) = (4000, true);
+    network.run_for(10_000);
+    (network.behaviors[HOME], network.is_halted) = (Behavior::LimitingRate(1_000_000, 20), false);
+    network.run_for(4000);
+    assert_eq!(network.count_moves(), (1, 0));
+}
+
+/// KB680.
+#[test]
+fn a_bank_returns_to_a_home_that_was_busy_only_after_a_backoff() {
+    let mut network = Network::start("aab", 190);
+    network.one_way_ms[HOME] = 150;
+    network.run_for(4000);
+    network.one_way_ms[HOME] = 1;
+    network.run_for(10_000);
+    assert_ne!(network.failover.get_active_endpoint(), HOME);
+    network.run_for(20_000);
+    assert_eq!(network.failover.get_active_endpoint(), HOME);
+}
