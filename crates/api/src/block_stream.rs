@@ -14,7 +14,8 @@ use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::connection::Caller;
-use crate::proofs::{CHECKPOINT_POLL_INTERVAL, StreamProver};
+use crate::proof_watch::CHECKPOINT_POLL_INTERVAL;
+use crate::proofs::StreamProver;
 use crate::state::State;
 
 /// How long a response holds a block. A slower reader releases it and reads it again when it is

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::chain::Chain;
 use crate::follower_queue::FollowerQueue;
 use crate::metrics::Metrics;
+use crate::proof_watch::ProofWatch;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::{PendingMetrics, PendingRuns};
@@ -61,6 +62,7 @@ impl Api {
             followers: FollowerQueue::new(tip.get_link().slot),
             usage: Arc::new(UsageTracker::new(reader.clone())),
             proof_cache: Default::default(),
+            proof_watch: ProofWatch::new(chain.clone(), reader.clone()),
             skipped_repeats: Default::default(),
             finality_maximum: Default::default(),
             record_throttle: Default::default(),

@@ -22,6 +22,7 @@ mod listener;
 pub mod log_throttle;
 mod metrics;
 mod proof_cache;
+mod proof_watch;
 mod proofs;
 mod record_throttle;
 mod records;

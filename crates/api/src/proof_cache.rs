@@ -20,8 +20,6 @@ pub(crate) struct SharedProof {
 pub(crate) struct ProofEntry {
     pub certificate: SetOnce<ExecutionCertificate>,
     pub proof: SetOnce<SharedProof>,
-    /// Held by the one request that polls for a checkpoint at the short interval.
-    pub poller: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]

@@ -1,15 +1,11 @@
 //! Proofs of chain hashes (R7): anchors for old slots, the latest checkpoint near the tip.
 
-use std::time::Duration;
-
 use delmora_types::{ChainProof, Checkpoint, SignatureSet, Slot};
 
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::state::State;
 
-/// How often a request that needs a newer checkpoint asks the backend.
-pub(crate) const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Blocks per anchor proof in a stream. Each proof costs a read, and the client must buffer
 /// the blocks between two proofs.
 const ANCHOR_INTERVAL: u64 = 8;

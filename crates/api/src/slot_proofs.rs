@@ -6,22 +6,19 @@ use std::time::Duration;
 use delmora_types::{
     Assertion, ChainProof, ExecutionProof, FinalizedBlock, Slot, SlotCommitment, SlotProof,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::attestations::gather_signatures;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::proof_cache::{ProofEntry, SharedProof};
-use crate::proofs::{CHECKPOINT_POLL_INTERVAL, is_signed_by_current_set, load_proof};
+use crate::proofs::{is_signed_by_current_set, load_proof};
 use crate::state::State;
 
 /// How long a request waits for execution votes or a checkpoint, which follow a block within a
 /// round trip unless the chain halts.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
-/// Thousands of requests can wait for one proof. One of them polls, and the others only this often, in
-/// case that one waits in its client's queues.
-const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the proof of a published `slot`, and fails if it has none within [`PROOF_TIMEOUT`].
 pub(crate) async fn load_slot_proof(
@@ -85,7 +82,7 @@ async fn wait_for_execution_proof(
     timeout: Option<Duration>,
 ) -> Result<ExecutionProof, ApiError> {
     let deadline = timeout.map(|timeout| Instant::now() + timeout);
-    let mut poller = entry.poller.try_lock().ok();
+    let mut changes = None;
     let proof = loop {
         let certificate = entry.certificate.get();
         if let Some(certificate) = certificate
@@ -104,14 +101,10 @@ async fn wait_for_execution_proof(
             let detail = format!("the execution of slot {slot} has no proof yet");
             return Err(ApiError::service_unavailable(detail));
         }
-        let interval = match poller {
-            Some(_) => CHECKPOINT_POLL_INTERVAL,
-            None => BACKUP_POLL_INTERVAL,
-        };
         tokio::select! {
             _ = entry.certificate.wait(), if certificate.is_none() => {}
-            guard = entry.poller.lock(), if poller.is_none() => poller = Some(guard),
-            () = sleep(interval) => {}
+            () = state.proof_watch.wait_for_change(&mut changes) => {}
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {}
         }
     };
     let mut steps = Vec::new();

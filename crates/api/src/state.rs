@@ -17,6 +17,7 @@ use crate::follower_queue::FollowerQueue;
 use crate::isolation::charged::StateGuard;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
+use crate::proof_watch::ProofWatch;
 use crate::record_throttle::RecordThrottle;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingRuns;
@@ -36,6 +37,7 @@ pub(crate) struct State {
     pub chain: Arc<Chain>,
     pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
+    pub proof_watch: Arc<ProofWatch>,
     pub skipped_repeats: SkippedRepeats,
     pub pending: Arc<PendingRuns>,
     /// `None` without a [`crate::Submitter`].

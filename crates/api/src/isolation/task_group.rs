@@ -118,22 +118,23 @@ impl TaskGroup {
         })
     }
 
-    /// Runs tasks until they have used `turn_time`, or a [`QUANTUM`] since the group was last idle.
-    /// Returns `false` if no task and no [`Spawner`] remains.
+    /// Runs tasks until some remain after `turn_time`, or after a [`QUANTUM`] since the group was last
+    /// idle. Returns `false` if no task and no [`Spawner`] remains.
     async fn run_turn(&mut self, mut turn_time: Duration) -> bool {
         let mut used_time = Duration::ZERO;
-        while used_time < turn_time {
+        loop {
             if self.run_queues.iter().all(VecDeque::is_empty) && self.events.is_empty() {
                 (used_time, turn_time) = (Duration::ZERO, QUANTUM);
                 let Some(event) = self.events.recv().await else {
                     return false;
                 };
                 self.queue_event(event);
+            } else if used_time >= turn_time {
+                return true;
             }
             // In this order, a turn ends with the write of its responses.
             used_time += self.run_lane(Lane::Resumed) + self.run_lane(Lane::Main);
         }
-        true
     }
 
     fn queue_event(&mut self, event: Event) {

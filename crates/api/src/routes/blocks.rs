@@ -17,7 +17,7 @@ use crate::block_stream::{BlockWriter, SlotRange};
 use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
+use crate::proofs::load_proof;
 
 pub(super) const JSON_LINES_CONTENT_TYPE: &str = "application/x-ndjson";
 const DEFAULT_PROOF_TIMEOUT_MS: u64 = 2000;
@@ -191,6 +191,7 @@ pub(super) async fn get_chain_proof(
         .stream_cancellation
         .run_until_cancelled(slot_finalized)
         .await;
+    let mut changes = None;
     loop {
         if let Some(proof) = load_proof(state, caller, slot).await? {
             return Ok(Json(proof));
@@ -200,7 +201,9 @@ pub(super) async fn get_chain_proof(
             let detail = format!("no checkpoint covers slot {slot} yet");
             return Err(ApiError::not_found("slot", detail));
         }
-        tokio::time::sleep(CHECKPOINT_POLL_INTERVAL).await;
+        let change = state.proof_watch.wait_for_change(&mut changes);
+        let waiting = tokio::time::timeout_at(deadline, change);
+        state.stream_cancellation.run_until_cancelled(waiting).await;
     }
 }
 

@@ -40,6 +40,7 @@ pub struct Ledger {
     pub are_reads_copied: bool,
     pub is_history_missing: bool,
     pub index_query_count: usize,
+    pub checkpoint_read_count: usize,
     pub history_query_count: usize,
     pub are_peers_silent: bool,
     pub are_execution_votes_lost: bool,
@@ -354,6 +355,7 @@ impl ChainReader for MemoryBackend {
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
+        self.ledger.lock().checkpoint_read_count += 1;
         self.ledger.lock().checkpoint.clone()
     }
 
@@ -443,6 +445,8 @@ impl Attester for MemoryBackend {
 pub struct CountingVerifier {
     pub inner: GenesisVerifier,
     pub transfer_count: Arc<AtomicUsize>,
+    /// A writer blocks the verifications, after they are counted.
+    pub lock: Arc<RwLock<()>>,
 }
 
 impl Verifier for CountingVerifier {
@@ -450,12 +454,16 @@ impl Verifier for CountingVerifier {
         Arc::new(Self {
             inner: GenesisVerifier::new(configuration),
             transfer_count: self.transfer_count.clone(),
+            lock: self.lock.clone(),
         })
     }
 
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
         self.transfer_count
             .fetch_add(transfers.len(), Ordering::Relaxed);
+        while self.lock.try_read().is_err() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         self.inner.verify_batch(claims, transfers)
     }
 

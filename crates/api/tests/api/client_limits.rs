@@ -247,6 +247,39 @@ async fn probes_are_answered_on_a_connection_whose_requests_are_refused() {
     }
 }
 
+/// KB15.
+#[tokio::test]
+async fn a_saturated_admission_refuses_the_large_bank_and_serves_the_small_one() {
+    let fixture = Fixture::start().await;
+    let busy_threads = fixture.verifier.lock.write().await;
+    let (large, small) = (
+        open_http2(&fixture, 1 << 16).await,
+        open_http2(&fixture, 1 << 16).await,
+    );
+    let submit = |sender, member, ids| {
+        let body = encode_submission(&fixture.sign_transfers(member, ids));
+        send_request(sender, "/v1/transfers?timeout_ms=0", &body)
+    };
+    let mut responses = vec![submit(&large, 0, 0..100)];
+    wait_until(|| fixture.get_verified_count() == 100).await;
+    responses.extend([submit(&large, 0, 100..200), submit(&small, 1, 0..2)]);
+    for sender in [&large, &small].repeat(20) {
+        send_request(sender, "/livez", &[]).await.unwrap();
+    }
+    tokio::time::pause();
+    tokio::time::advance(std::time::Duration::from_secs(2)).await;
+    tokio::time::resume();
+    drop(busy_threads);
+    for response in responses {
+        assert_eq!(response.await.unwrap().status(), 200);
+    }
+    let count_results =
+        |status| fixture.get_metric(&format!("transfer_results_total{{status=\"{status}\"}}"));
+    assert_eq!(count_results("overloaded"), Some(100));
+    assert_eq!(count_results("pending"), Some(102));
+    assert_eq!(fixture.get_verified_count(), 102);
+}
+
 /// KB680.
 #[tokio::test]
 async fn a_handshake_finishes_while_the_io_thread_is_busy() {

@@ -85,6 +85,7 @@ impl Fixture {
         let verifier = Arc::new(CountingVerifier {
             inner: GenesisVerifier::new(&network.genesis),
             transfer_count: AtomicUsize::new(0).into(),
+            lock: Arc::default(),
         });
         let genesis = network.genesis.clone();
         let api = Api::new(genesis, verifier.clone(), backend.clone(), limits);

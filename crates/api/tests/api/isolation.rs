@@ -215,3 +215,19 @@ async fn stalled_readers_apply_backpressure_and_block_no_other_reader() {
     let resumed = stalled.remove(0).unwrap().text().await.unwrap();
     assert!(resumed == expected, "the resumed stream differs");
 }
+
+/// KB680.
+#[tokio::test]
+async fn requests_that_wait_for_a_proof_share_the_polls_for_a_checkpoint() {
+    const REQUEST_COUNT: usize = 200;
+    let fixture = Fixture::start().await;
+    fixture.backend.ledger.lock().are_execution_votes_lost = true;
+    fixture.finalize_block(&[]);
+    let paths = ["/v1/slots/1/proof", "/v1/checkpoints/1"].repeat(REQUEST_COUNT / 2);
+    // Each waits for 2 s, or 80 intervals between polls.
+    for response in join_all(paths.into_iter().map(|path| fixture.get_path(path))).await {
+        assert!([404, 503].contains(&response.status().as_u16()));
+    }
+    let read_count = fixture.backend.ledger.lock().checkpoint_read_count;
+    assert!(read_count < 10 * REQUEST_COUNT, "{read_count} reads");
+}
