@@ -15,6 +15,7 @@ use crate::chain::Chain;
 use crate::follower_queue::FollowerQueue;
 use crate::metrics::Metrics;
 use crate::proof_watch::ProofWatch;
+use crate::shared_absences::SharedAbsences;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::{PendingMetrics, PendingRuns};
@@ -63,6 +64,7 @@ impl Api {
             usage: Arc::new(UsageTracker::new(reader.clone())),
             proof_cache: Default::default(),
             proof_watch: ProofWatch::new(chain.clone(), reader.clone()),
+            shared_absences: SharedAbsences::new(),
             skipped_repeats: Default::default(),
             finality_maximum: Default::default(),
             record_throttle: Default::default(),

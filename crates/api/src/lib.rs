@@ -27,6 +27,7 @@ mod proofs;
 mod record_throttle;
 mod records;
 mod routes;
+mod shared_absences;
 mod slot_proofs;
 mod state;
 mod statement_stream;

@@ -19,6 +19,7 @@ use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
 use crate::proof_watch::ProofWatch;
 use crate::record_throttle::RecordThrottle;
+use crate::shared_absences::SharedAbsences;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingRuns;
 use crate::transfers::skipped_repeats::SkippedRepeats;
@@ -38,6 +39,7 @@ pub(crate) struct State {
     pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
     pub proof_watch: Arc<ProofWatch>,
+    pub shared_absences: Arc<SharedAbsences>,
     pub skipped_repeats: SkippedRepeats,
     pub pending: Arc<PendingRuns>,
     /// `None` without a [`crate::Submitter`].

@@ -25,7 +25,7 @@ pub(crate) struct Client {
     pub memory: Arc<ClientMemory>,
     /// Runs the client's connections.
     pub spawner: Spawner,
-    /// Not shared between clients: a certificate has hashes of the other claims in its batch.
+    /// One for each client: a certificate has hashes of the other claims in its batch.
     pub absence_requests: Arc<AbsenceBatcher>,
     /// The same for claims that can wait for the peers' cold stores.
     pub history_absence_requests: Arc<AbsenceBatcher>,

@@ -9,6 +9,10 @@ use crate::error::ApiError;
 
 /// One client's open requests for the peers' attestations.
 pub(super) const ATTESTATIONS_PER_CLIENT: usize = 4;
+/// The core's limit on the open requests of one scope.
+const MAX_ATTESTATION_COUNT: usize = 16;
+/// Those of the live index that take no permit, because they are for the absences of many clients.
+pub(crate) const SHARED_ATTESTATION_COUNT: usize = 2;
 
 /// Kinds of work. Each has its own permits, so none waits for another.
 #[derive(Clone, Copy, EnumCount, VariantArray)]
@@ -60,11 +64,18 @@ impl WorkClass {
             | Self::ColdStore => [1, 2, 2],
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
             Self::LocalState | Self::ColdState => [1, 1, 1],
-            // Half of the permits for attestations stay free for absences.
-            Self::Coverage => [2, 2, 8],
-            Self::Attestation | Self::HistoryAttestation => {
-                [ATTESTATIONS_PER_CLIENT, ATTESTATIONS_PER_CLIENT, 16]
-            }
+            // The other half stays free for absences.
+            Self::Coverage => [2, 2, MAX_ATTESTATION_COUNT / 2],
+            Self::Attestation => [
+                ATTESTATIONS_PER_CLIENT,
+                ATTESTATIONS_PER_CLIENT,
+                MAX_ATTESTATION_COUNT - SHARED_ATTESTATION_COUNT,
+            ],
+            Self::HistoryAttestation => [
+                ATTESTATIONS_PER_CLIENT,
+                ATTESTATIONS_PER_CLIENT,
+                MAX_ATTESTATION_COUNT,
+            ],
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use delmora_types::api::TransferStatus;
-use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
+use delmora_types::{AbsenceCertificate, AbsenceClaim};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
@@ -13,6 +13,7 @@ use crate::isolation::client::MAX_WAITING_EXPIRY_COUNT;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
+use crate::shared_absences::attest_absences;
 use crate::state::State;
 
 /// The memory of one signature with its signer.
@@ -148,16 +149,23 @@ async fn certify_absences(
         ),
     };
     let (attester, connection) = (state.get_attester()?.clone(), caller.connection.clone());
+    let shared_absences = state.shared_absences.clone();
     let process = move |requests: Vec<(Vec<AbsenceClaim>, _)>| {
         let (attester, connection) = (attester.clone(), connection.clone());
+        let shared_absences = shared_absences.clone();
         async move {
-            let _permit = connection.jobs.acquire_permit(class).await?;
             let claims = Vec::from_iter(requests.iter().flat_map(|request| request.0.clone()));
-            let signatures = attester.request_attestations(Assertion::Absences(claims.clone()));
-            let signatures = signatures.await.map_err(|_| {
-                ApiError::service_unavailable("fewer validators than a quorum attested the absence")
-            })?;
-            let mut certificates = AbsenceCertificate::build_all(&claims, &signatures).into_iter();
+            let sharing = shared_absences.certify_claims(attester.clone(), &claims);
+            // The claims keep their position in the queue for a permit, so another client cannot deny them.
+            let certificates = tokio::select! {
+                biased;
+                permit = connection.jobs.acquire_permit(class) => {
+                    let _permit = permit?;
+                    attest_absences(&*attester, claims.clone()).await?
+                }
+                Some(certificates) = sharing, if matches!(class, WorkClass::Attestation) => certificates,
+            };
+            let mut certificates = certificates.into_iter();
             let take_part =
                 |(claims, _): &(Vec<_>, _)| certificates.by_ref().take(claims.len()).collect();
             Ok(requests.iter().map(take_part).collect())

@@ -41,6 +41,9 @@ pub struct Ledger {
     pub is_history_missing: bool,
     pub index_query_count: usize,
     pub checkpoint_read_count: usize,
+    /// The first assertions, which stay open.
+    pub hung_assertion_count: usize,
+    pub hung_assertions: Vec<oneshot::Sender<SignatureSet>>,
     pub history_query_count: usize,
     pub are_peers_silent: bool,
     pub are_execution_votes_lost: bool,
@@ -431,7 +434,9 @@ impl Attester for MemoryBackend {
             self.attestation_lock.clone(),
         );
         ledger.assertions.push(assertion);
-        if !ledger.are_peers_silent {
+        if ledger.assertions.len() <= ledger.hung_assertion_count {
+            ledger.hung_assertions.push(sender);
+        } else if !ledger.are_peers_silent {
             tokio::spawn(async move {
                 drop(lock.read().await);
                 let _ = sender.send(signatures);

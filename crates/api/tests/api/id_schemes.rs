@@ -90,6 +90,7 @@ test_each_scheme! {
     open_attestation_requests_for_history_delay_none_for_the_live_index,
     full_attestation_requests_of_one_client_are_open_concurrently,
     in_a_halt_the_timeout_ends_the_wait_for_an_absence,
+    clients_that_wait_for_a_permit_share_their_assertions,
     no_replay_contradicts_an_answer,
 }
 
@@ -351,6 +352,41 @@ async fn transfers_that_expire_together_share_attestations(scheme: IdScheme) {
         assert_proved(&fixture, &result, transfer);
     }
     assert!(fixture.backend.ledger.lock().assertions.len() < 20);
+}
+
+/// KB539.
+async fn clients_that_wait_for_a_permit_share_their_assertions(scheme: IdScheme) {
+    const PERMIT_COUNT: u8 = 14;
+    let fixture = scheme.start_fixture().await;
+    advance_time(&fixture, WINDOW_MS);
+    fixture.backend.ledger.lock().hung_assertion_count = PERMIT_COUNT.into();
+    let submit_as_client = |number: u8| {
+        let transfer = sign_payment(&fixture, scheme.build_id(number.into()), 100, 0);
+        (fixture.backend.ledger.lock().live_keys).insert(transfer.as_ref().get_key());
+        let builder = reqwest::Client::builder().no_proxy();
+        let client = builder.local_address(std::net::IpAddr::from([127, 0, 1, number]));
+        let request = client
+            .build()
+            .unwrap()
+            .post(format!("{}/v1/transfers", fixture.url));
+        let request = use_binary(request).body(encode_submission(std::slice::from_ref(&transfer)));
+        tokio::spawn(async move {
+            (
+                decode_results(request.send().await.unwrap()).await,
+                transfer,
+            )
+        })
+    };
+    let _hung_requests = Vec::from_iter((1..=PERMIT_COUNT).map(submit_as_client));
+    wait_until(|| fixture.backend.ledger.lock().assertions.len() == usize::from(PERMIT_COUNT))
+        .await;
+    let requests = Vec::from_iter((100..130).map(submit_as_client));
+    wait_until(|| requests.iter().all(|request| request.is_finished())).await;
+    for request in requests {
+        let (results, transfer) = request.await.unwrap();
+        assert_eq!(results[0].status, Expired);
+        assert_proved(&fixture, &results[0], &transfer);
+    }
 }
 
 /// KB527.
