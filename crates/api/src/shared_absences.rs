@@ -118,11 +118,9 @@ mod tests {
             assert_eq!(first[start..start + group.len()], *group);
             let size = get_subtree_size(group);
             assert_eq!(start % size, 0);
-            for index in start..start + group.len() {
-                let siblings = certificates[0][index]
-                    .path
-                    .iter()
-                    .zip(&certificates[1][index].path);
+            let pairs = certificates[0].iter().zip(&certificates[1]);
+            for (first, second) in pairs.skip(start).take(group.len()) {
+                let siblings = first.path.iter().zip(&second.path);
                 assert!(
                     siblings
                         .skip(size.ilog2() as usize)
