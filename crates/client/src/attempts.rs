@@ -18,6 +18,9 @@ use crate::pool::Pool;
 const MAX_TIMEOUTS_PER_STEP: u32 = 6;
 pub(crate) const MAX_DOUBLINGS_PER_STEP: u32 = 2;
 
+/// How long a lookup or a late stream waits for its validator before it also asks another.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(500);
+
 /// How many validators [`Pool::read_from_several`] asks, and how many answers end its wait.
 const ASKED_COUNT: usize = 5;
 const ANSWER_COUNT: usize = 3;
@@ -72,6 +75,23 @@ impl Attempts {
             .unwrap_or(preferred)
     }
 
+    /// Returns the endpoint to ask beside `open_endpoint`, unless all others have failed in this round or
+    /// asked for a delay, or `read_timeout` has passed.
+    pub fn select_hedge_endpoint(
+        &self,
+        pool: &Pool,
+        open_endpoint: EndpointIndex,
+    ) -> Option<EndpointIndex> {
+        let is_usable = |endpoint: &EndpointIndex| {
+            !self.failed_endpoints.contains(endpoint)
+                && (self.retry_times.iter())
+                    .all(|(other, retry_at)| other != endpoint || *retry_at <= Instant::now())
+        };
+        (pool.list_alternatives(open_endpoint).into_iter())
+            .find(is_usable)
+            .filter(|_| !self.get_remaining_time(pool).is_zero())
+    }
+
     /// Returns the timeout of the next attempt, which is at least `first_timeout`.
     pub fn get_timeout(&self, pool: &Pool, first_timeout: Duration) -> Duration {
         get_read_timeout(first_timeout, self.doubling_count)
@@ -104,7 +124,41 @@ impl Attempts {
         pool.check_retry(self.started_at)
     }
 
-    fn record_failure(&mut self, pool: &Pool, endpoint: EndpointIndex, error: &RequestError) {
+    /// Ends a read that failed with `error`. If fewer than `f + 1` endpoints were tried, they may all be
+    /// faulty, so it first runs `read` on the missing number at once.
+    pub async fn try_remaining_endpoints<T, F>(
+        &self,
+        pool: &Pool,
+        error: Error,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<(EndpointIndex, T), Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        let missing_count = match self.round_count {
+            0 => (pool.count_required_refusals()).saturating_sub(self.failed_endpoints.len()),
+            _ => 0,
+        };
+        let start_request = |endpoint| {
+            let request = apply_timeout(REQUEST_TIMEOUT, read(endpoint));
+            async move { (endpoint, request.await) }
+        };
+        let mut requests: FuturesUnordered<_> = (0..pool.connections.len())
+            .filter(|endpoint| !self.failed_endpoints.contains(endpoint))
+            .take(missing_count)
+            .map(start_request)
+            .collect();
+        while let Some((endpoint, result)) = requests.next().await {
+            match result {
+                Ok(value) => return Ok((endpoint, value)),
+                Err(error) => pool.avoid_endpoint(endpoint, &error),
+            }
+        }
+        Err(error)
+    }
+
+    /// Moves reads away from `endpoint`, while the read continues on another.
+    pub fn record_failure(&mut self, pool: &Pool, endpoint: EndpointIndex, error: &RequestError) {
         pool.avoid_endpoint(endpoint, error);
         if let RequestError::Overloaded(Some(delay)) = error {
             let retry_at = Instant::now() + MAX_RETRY_AFTER.min(*delay);
@@ -186,38 +240,6 @@ impl Pool {
                 return Ok(answers);
             }
             attempts.handle_failures(self, &failures).await?;
-        }
-    }
-
-    /// Runs `read` on one validator after another until it succeeds or `read_timeout` passes.
-    pub async fn read_with_failover<T, F>(
-        &self,
-        attempt_timeout: Duration,
-        read: impl Fn(EndpointIndex) -> F,
-    ) -> Result<(EndpointIndex, T), Error>
-    where
-        F: Future<Output = Result<T, RequestError>>,
-    {
-        let mut attempts = Attempts::start();
-        loop {
-            let (endpoint, sent_at) = (attempts.select_endpoint(self), Instant::now());
-            let timeout = attempts.get_timeout(self, attempt_timeout);
-            // The long timeout of a large request is for a validator that works on it.
-            let probe_timeout = attempts.get_timeout(self, REQUEST_TIMEOUT);
-            let needs_probes = timeout > probe_timeout * 3 / 2 && self.connections.len() > 1;
-            let silence = self.connections[endpoint].wait_for_silence(probe_timeout);
-            let result = tokio::select! {
-                biased;
-                result = apply_timeout(timeout, read(endpoint)) => result,
-                error = silence, if needs_probes => Err(error),
-            };
-            match result {
-                Ok(value) => {
-                    self.lower_timeouts(attempt_timeout, sent_at.elapsed());
-                    return Ok((endpoint, value));
-                }
-                Err(error) => attempts.handle_failures(self, &[(endpoint, error)]).await?,
-            }
         }
     }
 }

@@ -40,6 +40,7 @@ impl CheckedBlock {
 }
 
 /// Checks order, links and certificates, and tracks through which slot the outcomes are proved.
+#[derive(Clone)]
 pub struct ChainVerifier {
     verifier: Arc<ProofVerifier>,
     proved_slot: Slot,

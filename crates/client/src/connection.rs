@@ -85,7 +85,7 @@ pub(crate) struct Connection {
     connect_attempts: tokio::sync::Mutex<ConnectAttempts>,
     /// By slot modulo the length.
     proof_request_locks: [tokio::sync::Mutex<()>; 8],
-    /// The completed reads of all its sockets.
+    /// The bytes that all its sockets have read.
     read_count: Arc<AtomicU64>,
 }
 
@@ -157,6 +157,11 @@ impl Connection {
                 return error;
             }
         }
+    }
+
+    /// Returns the bytes that have arrived, also those of an incomplete HTTP/2 frame.
+    pub fn get_received_bytes(&self) -> u64 {
+        self.read_count.load(Ordering::Relaxed)
     }
 
     pub async fn get_status(&self) -> Result<Status, RequestError> {

@@ -111,6 +111,9 @@ pub(crate) enum RequestError {
     Transport(String),
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    /// A stream at the tip is open and has no new slot, as in a halt.
+    #[error("no new slot within {0:?}")]
+    Idle(Duration),
     #[error("HTTP {status}: {detail:?}")]
     Http { status: StatusCode, detail: String },
     /// Status 429, with its `Retry-After`.

@@ -45,6 +45,8 @@ pub mod failover;
 mod follower;
 mod frame_stream;
 mod governance;
+mod hedge_budget;
+mod hedging;
 mod id_state;
 mod identity;
 mod key_file;

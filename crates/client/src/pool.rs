@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use delmora_types::{Header, Slot};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::config::{describe_validator, list_observer_endpoints};
@@ -15,8 +16,12 @@ use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
 use crate::failover::timing::get_read_timeout;
 use crate::failover::{EndpointIndex, Failure, HOME};
+use crate::hedge_budget::HedgeBudget;
 use crate::tls::TlsClient;
 use crate::{ClientConfig, Endpoint, Error, ProofVerifier};
+
+/// A connection carries about 2 MB in a round trip, with Linux's default limit on send buffers.
+pub(crate) const BULK_CONNECTION_COUNT: usize = 6;
 
 /// A slot that is proved to be decided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,12 +42,19 @@ impl From<&Header> for Tip {
 
 pub(crate) struct Pool {
     pub connections: Vec<Connection>,
+    /// Further connections to each endpoint, for blocks. They connect on their first request.
+    bulk_connections: Vec<Vec<Arc<Connection>>>,
+    /// The endpoints below this index are observers.
+    pub observer_count: usize,
+    /// Each endpoint's response time, once a stream has needed them.
+    pub round_trips: OnceCell<Vec<Duration>>,
     pub verifier: Arc<ProofVerifier>,
     pub read_timeout: Duration,
     /// The endpoint that receives submissions.
     pub active_endpoint: AtomicUsize,
     /// The highest tip that any endpoint has proved.
     pub highest_tip: Mutex<Tip>,
+    pub hedge_budget: Mutex<HedgeBudget>,
     /// The failures of reads. They move no submission, since a validator may refuse only reads.
     ranking: Mutex<Ranking>,
     /// How often the timeouts of reads are doubled, because the latest ones needed that.
@@ -71,7 +83,10 @@ impl Pool {
             list_observer_endpoints(&config.observers),
             config.endpoints.clone(),
         ];
-        Self::from_endpoints(&endpoints.concat(), config, verifier)
+        Ok(Self {
+            observer_count: config.observers.len(),
+            ..Self::from_endpoints(&endpoints.concat(), config, verifier)?
+        })
     }
 
     fn from_endpoints(
@@ -94,9 +109,14 @@ impl Pool {
             }
         }
         let tls = config.tls.as_ref().map(TlsClient::load_files).transpose()?;
-        let connections = endpoints
-            .iter()
-            .map(|endpoint| Connection::new(endpoint, config.source_ip, tls.as_ref()));
+        let create_connection =
+            |endpoint| Connection::new(endpoint, config.source_ip, tls.as_ref());
+        let connections = endpoints.iter().map(create_connection);
+        let bulk_connections = endpoints.iter().map(|endpoint| {
+            (0..BULK_CONNECTION_COUNT)
+                .map(|_| create_connection(endpoint).map(Arc::new))
+                .collect()
+        });
         // A validator that is not known yet, or retired, is taken to share its region with no other.
         let configuration = verifier.get_configuration();
         let find_region = |validator| {
@@ -111,10 +131,14 @@ impl Pool {
             doubling_count: AtomicU32::new(0),
             created_at: Instant::now(),
             connections: connections.collect::<Result<_, _>>()?,
+            bulk_connections: bulk_connections.collect::<Result<_, _>>()?,
+            observer_count: 0,
+            round_trips: OnceCell::new(),
             verifier,
             read_timeout: config.read_timeout,
             active_endpoint: AtomicUsize::new(HOME),
             highest_tip: Mutex::default(),
+            hedge_budget: Mutex::new(HedgeBudget::new(Instant::now())),
             failures: Mutex::new(vec![None; endpoints.len()]),
         })
     }
@@ -122,6 +146,13 @@ impl Pool {
     /// Returns how many validators must refuse a request: f + 1, or all that are listed.
     pub fn count_required_refusals(&self) -> usize {
         (self.verifier.get_configuration().get_max_faults() + 1).min(self.connections.len())
+    }
+
+    /// Returns the first of the bulk connections to `endpoint` that have the fewest users.
+    pub fn get_bulk_connection(&self, endpoint: EndpointIndex) -> Arc<Connection> {
+        let connections = self.bulk_connections[endpoint].iter();
+        let connection = connections.min_by_key(|connection| Arc::strong_count(connection));
+        connection.expect("an endpoint has some").clone()
     }
 
     pub fn list_regions(&self) -> Vec<String> {
@@ -213,9 +244,10 @@ impl Pool {
         self.record_failure(endpoint, error);
         if !matches!(
             error,
-            RequestError::Http { .. } | RequestError::Overloaded(_)
+            RequestError::Http { .. } | RequestError::Overloaded(_) | RequestError::Idle(_)
         ) {
             self.connections[endpoint].close();
+            (self.bulk_connections[endpoint].iter()).for_each(|connection| connection.close());
         }
         self.move_reads(endpoint);
     }
@@ -240,5 +272,30 @@ impl Pool {
     pub fn lower_timeouts(&self, first_timeout: Duration, duration: Duration) {
         let factor = (2.0 * duration.div_duration_f64(first_timeout)).ceil() as u64;
         (self.doubling_count).fetch_min(factor.next_power_of_two().ilog2(), Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::net::TcpListener;
+
+    use delmora_types::dealer::deal_network;
+    use delmora_types::{Parameters, ValidatorIndex};
+
+    use super::*;
+
+    /// Returns a pool of `count` validators, all at a listener that accepts no connection.
+    pub fn create_pool(count: usize) -> (Pool, TcpListener) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let locations =
+            Vec::from_iter((1..=count.max(4)).map(|port| ("eu-west", format!("127.0.0.1:{port}"))));
+        let keys = deal_network(0, Parameters::new(0), &locations, 1).unwrap();
+        let endpoints = (0..count as u16).map(|index| Endpoint {
+            validator: ValidatorIndex(index),
+            url: format!("http://{}", listener.local_addr().unwrap()),
+        });
+        let config = ClientConfig::new(endpoints.collect());
+        let verifier = Arc::new(ProofVerifier::new(keys.genesis));
+        (Pool::new(&config, verifier).unwrap(), listener)
     }
 }

@@ -11,6 +11,7 @@ use delmora_types::{
 use http::StatusCode;
 use tokio::time::Instant;
 
+use crate::attempts::HEDGE_DELAY;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
@@ -24,7 +25,7 @@ const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
 #[derive(Clone, Copy, Debug)]
 pub struct SourceIndex(EndpointIndex);
 
-/// One connection to each source: a validator or an observer, neither of which is trusted. Clones
+/// The connections to each source: a validator or an observer, neither of which is trusted. Clones
 /// share the connections. A read fails after 30 s without a verified answer.
 #[derive(Clone)]
 pub struct Sources(Arc<Pool>);
@@ -47,9 +48,10 @@ impl Sources {
         Ok(Self(Arc::new(Pool::new(&config, verifier)?)))
     }
 
-    /// Follows the proved blocks from `first_slot` on.
+    /// Follows the proved blocks from `first_slot` on. It leaves a stream with many large blocks that
+    /// lack a proof, since range sync supplies those.
     pub fn follow_blocks(&self, first_slot: Slot) -> BlockFollower {
-        BlockFollower::new(self.0.clone(), first_slot, None)
+        BlockFollower::with_unproved_limit(self.0.clone(), first_slot)
     }
 
     /// Adds the configurations that any source proves to the verifier.
@@ -127,12 +129,32 @@ impl Sources {
         request: Vec<u8>,
         verify: impl Fn(&[u8]) -> delmora_types::Result<Option<T>>,
     ) -> Result<(SourceIndex, T), Error> {
+        // Sources serve history at a low priority, and a state takes time to build.
+        (self.fetch_hedged_reply(request, REQUEST_TIMEOUT, verify)).await
+    }
+
+    /// Like [`Self::fetch_sync_reply`], and asks a second source sooner. It is for blocks near the tip,
+    /// which a slow source would keep the observer from reaching.
+    pub async fn fetch_urgent_sync_reply<T>(
+        &self,
+        request: Vec<u8>,
+        verify: impl Fn(&[u8]) -> delmora_types::Result<Option<T>>,
+    ) -> Result<(SourceIndex, T), Error> {
+        self.fetch_hedged_reply(request, HEDGE_DELAY, verify).await
+    }
+
+    async fn fetch_hedged_reply<T>(
+        &self,
+        request: Vec<u8>,
+        hedge_delay: Duration,
+        verify: impl Fn(&[u8]) -> delmora_types::Result<Option<T>>,
+    ) -> Result<(SourceIndex, T), Error> {
         let (pool, request) = (&self.0, &Bytes::from(request));
-        let request_reply = async |endpoint: EndpointIndex| {
+        let request_reply = async |endpoint: EndpointIndex, _| {
             let reply = loop {
                 let history = pool.verifier.get_history();
                 let max_bytes = history.get_message_limits().max_sync_bytes;
-                let connection = &pool.connections[endpoint];
+                let connection = pool.get_bulk_connection(endpoint);
                 let result =
                     (connection.post_with_limit("/v1/sync", request.clone(), max_bytes)).await;
                 // A later configuration can have a higher limit.
@@ -147,7 +169,9 @@ impl Sources {
                 detail: "the source lacks the requested history".into(),
             })
         };
-        let (endpoint, value) = pool.read_with_failover(SYNC_TIMEOUT, request_reply).await?;
+        let (endpoint, value) = pool
+            .read_with_hedging(SYNC_TIMEOUT, hedge_delay, request_reply)
+            .await?;
         Ok((SourceIndex(endpoint), value))
     }
 
@@ -160,7 +184,7 @@ impl Sources {
         }
     }
 
-    /// Moves reads away from a source whose valid replies are slow or short.
+    /// Moves reads away from a source whose valid replies are short.
     pub fn avoid_source(&self, source: SourceIndex) {
         self.0.move_reads(source.0);
     }

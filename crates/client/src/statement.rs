@@ -1,6 +1,5 @@
 //! Follows a member's statement across validator failures, releasing only what is proved complete.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,40 +8,29 @@ use delmora_types::api::{
     StatementVerifier,
 };
 use delmora_types::size_limits::MAX_FRAME_BYTES;
+use delmora_types::{Slot, StatementHead};
 use http::StatusCode;
 
 use crate::Error;
-use crate::attempts::Attempts;
 use crate::error::RequestError;
-use crate::failover::EndpointIndex;
 use crate::failover::timing::STATEMENT_TIMEOUT;
-use crate::frame_stream::{Resumable, StreamSource, UnprovedLimit};
-use crate::pool::Pool;
+use crate::frame_stream::{Follower, FrameStream, Link, Part, PartReader};
+use crate::pool::{Pool, Tip};
+
+/// Entries without a proof are confirmed after this much memory, or after two blocks if that is more.
+const MAX_UNCONFIRMED_BYTES: usize = 32 << 20;
+/// After a range, a step for each slot with transfers leads to the next proof.
+const MAX_STEP_COUNT: usize = 10_000;
 
 /// Yields the verified parts of a statement in order, with no gap or repeat.
 pub struct StatementFollower {
-    reader: Resumable<StatementReader, Option<StatementPart>>,
-}
-
-struct StatementReader {
-    pool: Arc<Pool>,
-    verifier: StatementVerifier,
-    source: StreamSource,
-    /// Whether the stream has delivered transfers or steps since the last part.
-    has_unproved_frames: bool,
-    unproved_limit: UnprovedLimit,
+    follower: Follower<StatementReader>,
 }
 
 impl StatementFollower {
     pub(crate) fn new(pool: Arc<Pool>, range: StatementRange) -> Self {
         Self {
-            reader: Resumable::new(StatementReader {
-                pool,
-                verifier: StatementVerifier::new(range),
-                source: StreamSource::default(),
-                has_unproved_frames: false,
-                unproved_limit: UnprovedLimit::default(),
-            }),
+            follower: Follower::new(pool, StatementVerifier::new(range), range.from, range.to),
         }
     }
 
@@ -51,130 +39,149 @@ impl StatementFollower {
     /// continues the same wait, with its timeouts.
     ///
     /// # Errors
-    /// [`Error::Unavailable`] after `read_timeout` without a part, also in a halt. Calling again resumes.
+    /// [`Error::Unavailable`] after `read_timeout` without progress, also in a halt. Calling again resumes.
     pub async fn next_part(&mut self) -> Result<Option<StatementPart>, Error> {
-        let start_call = async |mut reader: StatementReader| {
-            let result = reader.wait_for_part().await;
-            (reader, result)
-        };
-        self.reader.run_call(start_call).await
+        self.follower.next_item().await
+    }
+}
+
+struct StatementReader {
+    link: Arc<Link>,
+    verifier: StatementVerifier,
+    stream: Option<FrameStream>,
+    step_count: usize,
+}
+
+impl PartReader for StatementReader {
+    type Cursor = StatementVerifier;
+    type Item = StatementPart;
+
+    const FIRST_TIMEOUT: Duration = STATEMENT_TIMEOUT;
+    const PROOF_INTERVAL: Duration = Duration::from_millis(900);
+
+    fn new(link: Arc<Link>, mut verifier: StatementVerifier) -> Self {
+        verifier.restart_stream();
+        Self {
+            link,
+            verifier,
+            stream: None,
+            step_count: 0,
+        }
+    }
+
+    async fn read_part(&mut self) -> Result<Part<Self>, RequestError> {
+        let mut confirmed_bytes = 0;
+        loop {
+            let frame = self.read_frame().await?;
+            if let StatementFrame::Start(start) = &frame {
+                (self.link).record_proved_timestamp(start.slot_proof.header.timestamp_ms);
+            }
+            // Old slots have a proof only every 64 slots, so a large member's part can exceed the limit.
+            let unproved_bytes = self.verifier.get_unproved_bytes();
+            if unproved_bytes - confirmed_bytes > self.get_max_bytes()
+                && let StatementFrame::Entries(entries) = &frame
+            {
+                self.confirm_received_head(entries.slot).await?;
+                confirmed_bytes = unproved_bytes;
+            }
+            if let Some(part) = self.accept_frame(frame)? {
+                return Ok(Part {
+                    tip: Tip::from(&part.last_slot_proof.header),
+                    item: part,
+                    cursor: self.verifier.clone(),
+                    is_last: self.verifier.is_complete(),
+                });
+            }
+        }
+    }
+
+    fn convert_refusal(error: &RequestError) -> Option<Error> {
+        match error {
+            RequestError::Http {
+                status: StatusCode::NOT_FOUND,
+                detail,
+            } => Some(Error::NoStatement {
+                reason: detail.escape_debug().to_string(),
+            }),
+            _ => None,
+        }
     }
 }
 
 impl StatementReader {
-    async fn wait_for_part(&mut self) -> Result<Option<StatementPart>, Error> {
-        let StatementRange { from, to, .. } = self.verifier.get_remaining_range();
-        if to.is_some_and(|to| to < from) {
-            return Ok(None);
-        }
-        let (pool, mut attempts) = (self.pool.clone(), Attempts::start());
-        let mut refusing_endpoints = HashSet::new();
-        loop {
-            let endpoint = self.source.select_endpoint(&pool, &attempts);
-            let known_number = pool.verifier.get_configuration().get_number();
-            let timeout = attempts.get_timeout(&pool, STATEMENT_TIMEOUT);
-            self.has_unproved_frames = false;
-            let error = match self.receive_part(endpoint, timeout).await {
-                Ok(part) => {
-                    let timestamp_ms = part.last_slot_proof.header.timestamp_ms;
-                    if (self.source).record_proof(&pool, timestamp_ms, STATEMENT_TIMEOUT) {
-                        self.verifier.restart_stream();
-                    }
-                    return Ok(Some(part));
-                }
-                Err(error) => error,
-            };
-            self.verifier.restart_stream();
-            if pool.explain_failure(endpoint, &error, known_number).await {
-                self.source.close_stream();
-                continue;
-            }
-            if let RequestError::Http {
-                status: StatusCode::NOT_FOUND,
-                detail,
-            } = &error
-            {
-                refusing_endpoints.insert(endpoint);
-                if refusing_endpoints.len() >= pool.count_required_refusals() {
-                    self.source.close_stream();
-                    return Err(Error::NoStatement {
-                        reason: detail.escape_debug().to_string(),
-                    });
-                }
-            }
-            (self.source)
-                .handle_failure(
-                    &pool,
-                    &mut attempts,
-                    (endpoint, error),
-                    self.has_unproved_frames,
-                )
-                .await?;
-        }
+    fn get_max_bytes(&self) -> usize {
+        MAX_UNCONFIRMED_BYTES.max(2 * self.link.pool.verifier.get_highest_max_block_bytes())
     }
 
-    async fn receive_part(
-        &mut self,
-        endpoint: EndpointIndex,
-        timeout: Duration,
-    ) -> Result<StatementPart, RequestError> {
+    /// Returns the next frame, whose slot proof is verified.
+    async fn read_frame(&mut self) -> Result<StatementFrame, RequestError> {
         let StatementRange { member, from, to } = self.verifier.get_remaining_range();
-        self.pool.update_if_outdated(endpoint).await?;
-        let to = to.map(|slot| format!("&to={slot}")).unwrap_or_default();
-        let path = format!("/v1/members/{member}/statement?from={from}{to}");
-        let stream = (self
-            .source
-            .open_stream(&self.pool, endpoint, &path, timeout))
-        .await?;
-        let proof_verifier = &*self.pool.verifier;
-        let max_block_bytes = proof_verifier.get_highest_max_block_bytes();
-        let max_bytes = self.unproved_limit.get_max_bytes(max_block_bytes);
-        loop {
-            let (parameters, unproved_bytes) = (
-                proof_verifier.get_parameters(),
-                self.verifier.get_unproved_bytes(),
-            );
-            if unproved_bytes > max_bytes {
-                self.unproved_limit.record_excess();
-                let cause =
-                    format!("more than {max_bytes} bytes of its statement have no proof yet");
-                return Err(RequestError::Transport(cause));
+        let (link, max_bytes) = (&self.link, self.get_max_bytes());
+        link.pool.update_if_outdated(link.endpoint).await?;
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            None => {
+                let to = to.map(|slot| format!("&to={slot}")).unwrap_or_default();
+                let path = format!("/v1/members/{member}/statement?from={from}{to}");
+                (self.stream).insert(link.open_stream(link.get_connection(), &path).await?)
             }
-            let mut frame: StatementFrame =
-                stream.read_item(MAX_FRAME_BYTES.min(max_bytes)).await?;
-            // A saved statement is complete only for the times after the slot of this proof.
-            if let StatementFrame::Start(start) = &frame
-                && start.slot_proof.header.slot >= from
-                && from.saturating_sub(1)
-                    > (proof_verifier.get_configuration()).get_last_version_1_slot()
-            {
-                return Err(RequestError::Invalid(format!(
-                    "the start frame does not prove the slot before {from}"
-                )));
-            }
-            if let StatementFrame::Start(StatementStart { slot_proof, .. })
-            | StatementFrame::Proof(HeadProof { slot_proof, .. })
-            | StatementFrame::End(slot_proof) = &mut frame
-            {
-                proof_verifier
-                    .accept_slot_proof(slot_proof)
-                    .map_err(RequestError::from_invalid)?;
-            } else {
-                self.has_unproved_frames = true;
-            }
-            let part = self
-                .verifier
-                .accept_frame(frame, proof_verifier)
+        };
+        let mut frame: StatementFrame = stream.read_item(MAX_FRAME_BYTES.min(max_bytes)).await?;
+        let proof_verifier = &link.pool.verifier;
+        // A saved statement is complete only for the times after the slot of this proof.
+        if let StatementFrame::Start(start) = &frame
+            && start.slot_proof.header.slot >= from
+            && from.saturating_sub(1)
+                > (proof_verifier.get_configuration()).get_last_version_1_slot()
+        {
+            return Err(RequestError::Invalid(format!(
+                "the start frame does not prove the slot before {from}"
+            )));
+        }
+        if let StatementFrame::Start(StatementStart { slot_proof, .. })
+        | StatementFrame::Proof(HeadProof { slot_proof, .. })
+        | StatementFrame::End(slot_proof) = &mut frame
+        {
+            proof_verifier
+                .accept_slot_proof(slot_proof)
                 .map_err(RequestError::from_invalid)?;
-            // Each proved slot earns its interval, so a validator cannot lag by more than the timeout.
-            let slot_count = self.verifier.get_remaining_range().from.0 - from.0;
-            stream.credit = stream.max_credit.min(
-                stream.credit + Duration::from_millis(slot_count * parameters.slot_interval_ms),
-            );
-            if let Some(part) = part {
-                self.unproved_limit.record_proof(unproved_bytes);
-                return Ok(part);
-            }
+        }
+        Ok(frame)
+    }
+
+    fn accept_frame(
+        &mut self,
+        frame: StatementFrame,
+    ) -> Result<Option<StatementPart>, RequestError> {
+        self.step_count += usize::from(matches!(frame, StatementFrame::Step(_)));
+        if self.step_count > MAX_STEP_COUNT {
+            return Err(RequestError::Invalid(format!(
+                "no proof follows within {MAX_STEP_COUNT} steps after the range"
+            )));
+        }
+        (self.verifier.accept_frame(frame, &*self.link.pool.verifier))
+            .map_err(RequestError::from_invalid)
+    }
+
+    /// Proves the frames before `slot` by the statement of that slot alone, which has only hashes of the later ones.
+    async fn confirm_received_head(&mut self, slot: Slot) -> Result<(), RequestError> {
+        let range = StatementRange {
+            from: slot,
+            to: Some(slot),
+            ..self.verifier.get_remaining_range()
+        };
+        let mut reader = Self::new(self.link.clone(), StatementVerifier::new(range));
+        let mut proved_head = None::<StatementHead>;
+        while !reader.verifier.is_complete() {
+            let frame = reader.read_frame().await?;
+            reader.accept_frame(frame)?;
+            proved_head = proved_head.or(reader.verifier.get_received_head());
+        }
+        match proved_head == self.verifier.get_received_head() {
+            true => Ok(()),
+            false => Err(RequestError::Invalid(format!(
+                "a transfer before slot {slot} is invented, omitted or altered"
+            ))),
         }
     }
 }

@@ -169,7 +169,7 @@ fn build_file_error(path: &Path, error: impl std::fmt::Display) -> Error {
 pub(crate) struct DiagnosedStream<S> {
     pub stream: S,
     pub failure: Arc<OnceLock<RequestError>>,
-    /// The number of completed reads.
+    /// The number of bytes that were read.
     pub read_count: Arc<AtomicU64>,
 }
 
@@ -194,9 +194,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for DiagnosedStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let filled_bytes = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let byte_count = (buffer.filled().len() - filled_bytes) as u64;
         match &result {
-            Poll::Ready(Ok(())) => _ = self.read_count.fetch_add(1, Ordering::Relaxed),
+            Poll::Ready(Ok(())) => _ = self.read_count.fetch_add(byte_count, Ordering::Relaxed),
             Poll::Ready(Err(error)) => _ = self.failure.get_or_init(|| diagnose_error(error)),
             Poll::Pending => {}
         }

@@ -149,9 +149,6 @@ pub(super) fn estimate_latency(previous: Duration, sample: Duration) -> Duration
     (7 * previous + sample.min(MAX_STALL_TIMEOUT)) / 8
 }
 
-/// Subtracted from a block stream's remaining timeout for each proof of no new slot. It exceeds the
-/// transmission time that the proof's bytes add.
-pub(crate) const REDUNDANT_PROOF_COST: Duration = Duration::from_millis(100);
 /// The first timeout of a statement stream. An idle one has a proof about every second.
 pub(crate) const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 

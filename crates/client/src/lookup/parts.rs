@@ -1,9 +1,9 @@
 //! Splits a lookup that is too slow. A validator discards its work at its own timeout, so a retry of
 //! the same keys would fail again.
 
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::attempts::HEDGE_DELAY;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
@@ -43,19 +43,18 @@ impl<'a> Parts<'a> {
         if keys.is_empty() {
             return Ok(None);
         }
-        let last_attempt = Mutex::new((Instant::now(), self.max_count.min(keys.len())));
-        let start_attempt = |endpoint| {
-            let (started_at, count) = &mut *last_attempt.lock();
-            if std::mem::replace(started_at, Instant::now()).elapsed() >= REQUEST_TIMEOUT {
-                *count = count.div_ceil(PART_COUNT);
-            }
-            read(endpoint, &keys[..*count])
+        let max_count = self.max_count.min(keys.len());
+        let start_attempt = |endpoint, slow_failure_count| {
+            let count = max_count.div_ceil(PART_COUNT.saturating_pow(slow_failure_count));
+            let (started_at, request) = (Instant::now(), read(endpoint, &keys[..count]));
+            async move { Ok((request.await?, count, started_at.elapsed())) }
         };
         let timeout = get_lookup_timeout(self.total_count);
-        let (endpoint, result) = pool.read_with_failover(timeout, start_attempt).await?;
-        let (started_at, count) = last_attempt.into_inner();
+        let (endpoint, (result, count, duration)) = pool
+            .read_with_hedging(timeout, HEDGE_DELAY, start_attempt)
+            .await?;
         // The failure may have been that of one hung validator.
-        self.max_count = match started_at.elapsed() < REQUEST_TIMEOUT / 4 {
+        self.max_count = match duration < REQUEST_TIMEOUT / 4 {
             true => 2 * count,
             false => count,
         };

@@ -77,6 +77,12 @@ impl Validator {
         slot: Slot,
     ) -> Vec<StatementFrame> {
         let (block, behavior) = self.wait_for_block(slot).await;
+        let behavior = match behavior {
+            Behavior::SparseProofs | Behavior::UnprovedFalseAmounts if range.to == Some(slot) => {
+                Behavior::Honest
+            }
+            behavior => behavior,
+        };
         let build_proof = |slot: Slot| {
             let index = slot.0.checked_sub(1)? as usize;
             self.chain.state.lock().statement_trees[index].build_proof(range.member)
@@ -103,7 +109,10 @@ impl Validator {
             StatementSlot::from_block(&block, &BodyLocation::list_all(&block), range.member)
         {
             entries.first_number = head.count + 1;
-            if behavior == Behavior::FalseAmounts {
+            if matches!(
+                behavior,
+                Behavior::FalseAmounts | Behavior::UnprovedFalseAmounts
+            ) {
                 let mut body = entries.transfers[0].to_body();
                 body.amount_minor += 1;
                 let transfer = body
@@ -119,8 +128,11 @@ impl Validator {
                 _ => frames.push(StatementFrame::Entries(entries)),
             }
         }
-        if let Some((_, path)) = build_proof(slot).filter(|_| behavior != Behavior::WithheldProofs)
-        {
+        let has_proof = !matches!(
+            behavior,
+            Behavior::WithheldProofs | Behavior::SparseProofs | Behavior::UnprovedFalseAmounts
+        );
+        if let Some((_, path)) = build_proof(slot).filter(|_| has_proof) {
             frames.push(StatementFrame::Proof(HeadProof {
                 path,
                 slot_proof: slot_proof.clone(),

@@ -91,6 +91,10 @@ pub enum Behavior {
     LateStartProofs,
     /// Sends statements without their proofs.
     WithheldProofs,
+    /// Proves only the last slot of a statement, and follows the API otherwise.
+    SparseProofs,
+    /// Like [`Self::SparseProofs`], and changes the amounts before that slot.
+    UnprovedFalseAmounts,
     /// States an ever increasing finalized slot far beyond the chain.
     InflatedSlot,
 }

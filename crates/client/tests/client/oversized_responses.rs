@@ -115,3 +115,40 @@ async fn invented_entries_are_bounded_and_leave_the_read_timeout_to_another_vali
     let sent_bytes = sent_bytes.load(Relaxed);
     assert!((1..48 << 20).contains(&sent_bytes), "{sent_bytes} bytes");
 }
+
+/// Returns a network whose member 1 has received 40 MB of transfers.
+async fn start_network_with_large_statement() -> (MockNetwork, usize) {
+    let network = MockNetwork::start(4).await;
+    for _ in 0..25 {
+        let sign_large_body = |_| {
+            let body = TransferBody {
+                remittance: "x".repeat(4096),
+                ..build_body()
+            };
+            sign_body(&network, &body)
+        };
+        (network.finalize_transfers(&Vec::from_iter((0..400).map(sign_large_body)))).await;
+    }
+    (network, 25 * 400)
+}
+
+/// KB615. With a `read_timeout` of zero, no stream is repeated.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_part_beyond_the_unproved_limit_is_confirmed_and_kept() {
+    let (network, transfer_count) = start_network_with_large_statement().await;
+    network.set_behavior(0, Behavior::SparseProofs);
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        config.read_timeout = Duration::ZERO;
+    });
+    let last_slot = Some(network.get_finalized_slot());
+    let mut follower = client.follow_statement(MemberId(1), Slot(1), last_slot);
+    let part = follower.next_part().await.unwrap().unwrap();
+    let counts = part.iter_slots().map(|slot| slot.transfers.len());
+    assert_eq!(counts.sum::<usize>(), transfer_count);
+
+    network.set_behavior(0, Behavior::UnprovedFalseAmounts);
+    let mut follower = client.follow_statement(MemberId(1), Slot(1), last_slot);
+    let error = follower.next_part().await.unwrap_err().to_string();
+    assert!(error.contains("is invented, omitted or altered"), "{error}");
+}

@@ -33,7 +33,6 @@ async fn a_large_lookup_leaves_a_frozen_validator_before_the_read_timeout() {
 
 /// KB683.
 #[tokio::test]
-#[should_panic = "only the slow validator was asked"]
 async fn a_lookup_asks_a_second_validator_if_the_first_is_slow() {
     let (network, client, transfers) = start_paid_network(Duration::from_secs(60)).await;
     client.fetch_configuration().await.unwrap();
@@ -88,7 +87,6 @@ async fn start_slow_proxy(url: &str) -> String {
 
 /// KB615. The part with the payments takes over 15 s.
 #[tokio::test]
-#[should_panic = "the link delivers without a pause"]
 async fn a_large_statement_part_is_read_over_a_slow_link() {
     let network = MockNetwork::start(4).await;
     let transfers = Vec::from_iter((0..8000).map(|_| create_transfer(&network)));

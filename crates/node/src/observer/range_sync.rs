@@ -17,7 +17,8 @@ use super::sync_request::PendingReply;
 const NEAR_TIP_SLOTS: u64 = 4;
 /// Full blocks of this total size may be requested at once, and at least [`MIN_REQUEST_COUNT`].
 const WINDOW_BYTES: usize = 32_000_000;
-const MIN_REQUEST_COUNT: usize = 3;
+/// One for each connection to a source.
+const MIN_REQUEST_COUNT: usize = 6;
 const MAX_REQUEST_COUNT: usize = 16;
 
 pub(super) fn is_behind(progress: &Progress) -> bool {

@@ -1,16 +1,13 @@
 //! One sync request to the sources (R10), and the checks of its reply that need no chain hash.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use delmora_client::{Error, ProofVerifier, SourceIndex};
-use delmora_core::message::{SyncPayload, SyncRequest};
+use delmora_core::message::{SyncContent, SyncPayload, SyncRequest};
 use delmora_core::{Lane, Message};
 use tokio::task::JoinSet;
 
 use super::state::ObserverState;
-
-const SLOW_REPLY_THRESHOLD: Duration = Duration::from_secs(2);
 
 /// A reply that answers its request. Its blocks are certified.
 pub(super) struct Reply {
@@ -59,18 +56,16 @@ pub(super) async fn fetch_reply(
     state: &ObserverState,
     request: SyncRequest,
 ) -> Result<Reply, Error> {
-    let started_at = Instant::now();
     let body = borsh::to_vec(&request).expect("a request has no sequence");
     let verify = |bytes: &[u8]| {
         let verified = verify_reply(&state.verifier, &request, bytes)?;
         Ok(verified.map(|verified| (verified, bytes.len())))
     };
-    let (source, ((payload, slot_count), byte_count)) =
-        (state.history_sources.fetch_sync_reply(body, verify)).await?;
-    // A source could otherwise prolong a download at will, with valid replies.
-    if started_at.elapsed() > SLOW_REPLY_THRESHOLD {
-        state.history_sources.avoid_source(source);
-    }
+    let sources = &state.history_sources;
+    let (source, ((payload, slot_count), byte_count)) = match request.content {
+        SyncContent::CertifiedBlocks => sources.fetch_urgent_sync_reply(body, verify).await?,
+        _ => sources.fetch_sync_reply(body, verify).await?,
+    };
     Ok(Reply {
         source,
         payload,

@@ -111,6 +111,11 @@ impl StatementVerifier {
         self.frame_bytes
     }
 
+    /// Returns the unproved head after the current stream's frames.
+    pub fn get_received_head(&self) -> Option<StatementHead> {
+        self.received.map(|received| received.head)
+    }
+
     /// Discards the unreleased frames, and expects a start frame next.
     pub fn restart_stream(&mut self) {
         (self.received, self.frames, self.frame_bytes) = (None, Vec::new(), 0);
