@@ -64,7 +64,7 @@ pub(super) struct Connector {
     state: Arc<Mutex<State>>,
     /// The attempt to connect, which concurrent requests share. It outlasts the request that started it.
     attempt: tokio::sync::Mutex<JoinSet<Result<Sender, RequestError>>>,
-    /// The completed reads of all its sockets.
+    /// The bytes that all its sockets have read.
     read_count: Arc<AtomicU64>,
 }
 
