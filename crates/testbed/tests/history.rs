@@ -492,6 +492,24 @@ fn expired_transfers_have_their_share_of_block_bytes_and_their_last_deadline() {
 }
 
 #[test]
+fn refused_transfers_are_unfinished_and_await_no_result() {
+    let measure_load = |verdict| {
+        let mut history = build_surge_history();
+        history.shards[0].plan.workload.validity_ms = Some(1000);
+        history.shards[0].completions[0].verdict = verdict;
+        Report::from_history(&history).unwrap().load
+    };
+    let (refused, unknown) = (
+        measure_load(Verdict::Refused),
+        measure_load(Verdict::Unknown),
+    );
+    assert!(refused.refused_transfers > 0 && unknown.refused_transfers == 0);
+    assert_eq!(refused.refused_transfers, refused.unfinished_transfers);
+    assert!(refused.latest_result_after_deadline_ms.unwrap().is_finite());
+    assert_eq!(unknown.latest_result_after_deadline_ms, Some(f64::INFINITY));
+}
+
+#[test]
 fn rates_sum_over_validators_and_survive_a_counter_reset() {
     let mut history = build_history();
     add_outage(&mut history, 5000, Some(5100), "1");

@@ -37,6 +37,8 @@ struct TransferTiming {
     expiry_ms: u32,
     /// Whether it is proved to be over its member's cap. It then has no latency.
     is_over_cap: bool,
+    /// Whether its client's full queue refused it, so that no result is awaited.
+    is_refused: bool,
 }
 
 impl TransferTiming {
@@ -51,6 +53,7 @@ impl TransferTiming {
             completion_ms: UNFINISHED,
             expiry_ms: UNFINISHED,
             is_over_cap: false,
+            is_refused: false,
         }));
         for completion in completions {
             let elapsed_ms = u32::try_from(completion.elapsed_ms).unwrap_or(UNFINISHED);
@@ -63,7 +66,11 @@ impl TransferTiming {
                         timing.is_over_cap = true;
                         continue;
                     }
-                    Verdict::Refused | Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {
+                    Verdict::Refused => {
+                        timing.is_refused = true;
+                        continue;
+                    }
+                    Verdict::Unknown | Verdict::Denied | Verdict::IdRefused => {
                         break;
                     }
                 };
@@ -158,7 +165,7 @@ pub(super) struct LatencyTable {
     pub expired_count: u64,
     /// Transfers that are verified to be over their member's cap. They count only as planned.
     pub limit_exceeded_count: u64,
-    /// The longest time from an arrival to its first proved result, an expiry included.
+    /// The longest time from an arrival to its first proved result, an expiry included. Refused transfers have none.
     pub max_result_latency_ms: f64,
 }
 
@@ -253,7 +260,9 @@ impl LatencyTable {
             }
             let result_latency_ms =
                 convert_to_ms(timing.get_latency_ms(completion_ms.min(expiry_ms)));
-            self.max_result_latency_ms = self.max_result_latency_ms.max(result_latency_ms);
+            if !timing.is_refused {
+                self.max_result_latency_ms = self.max_result_latency_ms.max(result_latency_ms);
+            }
             get_or_extend(
                 &mut self.buckets,
                 (u64::from(arrival_ms) / self.bucket_ms) as usize,

@@ -83,9 +83,11 @@ pub struct LoadFigures {
     pub unfinished_transfers: u64,
     /// The unfinished transfers that are verified to have expired.
     pub expired_transfers: u64,
+    /// The unfinished transfers that their client's full queue refused at once.
+    pub refused_transfers: u64,
     /// Transfers that are verified to be over their member's cap. The latencies omit them.
     pub limit_exceeded_transfers: u64,
-    /// With `validity_ms`, the longest time from a deadline to the transfer's proved result. Negative if all came earlier.
+    /// With `validity_ms`, the longest time from a deadline to the proved result of a transfer that was not refused. Negative if all came earlier.
     pub latest_result_after_deadline_ms: Option<f64>,
     /// p99 of the banks of `shared_home`.
     pub shared_home_p99_ms: Option<f64>,
@@ -234,6 +236,7 @@ impl LoadFigures {
             offered_transfers: latencies.get_transfer_count(),
             unfinished_transfers: latencies.count_unfinished(),
             expired_transfers: latencies.expired_count,
+            refused_transfers: latencies.refused_count,
             limit_exceeded_transfers: latencies.limit_exceeded_count,
             latest_result_after_deadline_ms: (plan.workload.validity_ms)
                 .map(|validity_ms| latencies.max_result_latency_ms - validity_ms as f64),

@@ -65,6 +65,9 @@ impl Display for LoadFigures {
         if self.expired_transfers > 0 {
             write_row(formatter, "expired", self.expired_transfers)?;
         }
+        if self.refused_transfers > 0 {
+            write_row(formatter, "refused by a full queue", self.refused_transfers)?;
+        }
         if self.limit_exceeded_transfers > 0 {
             write_row(formatter, "limit_exceeded", self.limit_exceeded_transfers)?;
         }
