@@ -72,9 +72,13 @@ The scenario's bank has four clients, and gives each every late transfer. A trac
 | 30 to 33 | 0; 128 | 0; 128 | 49; 0 |
 
 **The cause.** A client sends in order, and cannot know that another has had its queue paid. It fetches those receipts at 120,000 to 170,000 a second, and its new transfers wait behind them, so a resend pays them first. That lasts until it has caught up.
-`a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid` shows it on the virtual clock.
+`a_new_transfer_does_not_wait_behind_transfers_that_are_already_paid` showed it on the virtual clock.
 
-A lane for new transfers while the oldest prove to be paid was designed and not built. It would reorder a file that is run again, and must alternate with the old lane, or a streamed file would starve its earlier rows.
+**The fix.** If a request's transfers waited 750 ms in the queue, were sent for the first time, and have only receipts of slots that were final before, all queued transfers form a *bypassed* lane.
+Later ones get three requests in four for as long as that lane yields repeats. Its first unpaid request restores the order, so a file that is run again is reordered by about one window.
+`new_transfers_pass_only_a_backlog_that_is_paid_and_do_not_starve_it` checks both.
+
+The first version also took the client's own resends for a paid queue. New transfers then hid the backlog from the estimated window of release 0.4.0's validators, which doubled the resends in `failovers_between_saturated_validators_of_release_0_4_resubmit_a_bounded_share`.
 The table of causes has the remedies that made old receipts cheaper.
 
 ## What remains

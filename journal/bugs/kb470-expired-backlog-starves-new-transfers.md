@@ -36,5 +36,10 @@ A run without a loss after the halt would finalize about 70,000 a second. The la
 New transfers still expire for 8 to 18 s after the halt, and the last expiry was proved 41 and 42 s after its deadline. All 16 cores were busy, about half of them in the generator, and validators read up to 250 MB a second.
 Each of a bank's clients proves the same expiries, and one that gets a transfer after its deadline sends it at once. An assertion that covers several members would raise the rate of proofs, and was not tried.
 
-One part of the remainder has a deterministic test, `a_new_transfer_does_not_wait_for_the_proofs_of_a_window_of_expired_transfers`. A request that was sent before its deadline counts against the window until it is answered,
-so in the client's mock network a new transfer waits 10.5 s for the end of those polls. Counting such requests as expired from their deadline on was not tried, and their share of the measured delay is unknown.
+## Requests that expire while they are open
+
+A request that was sent before its deadline counted against the window until it was answered, so in the client's model a new transfer waited 10.5 s for the end of those polls.
+It now moves to the window of the expired transfers at its deadline, and the new transfer takes under 1 s. Once the statement has proved all its expiries it is cancelled, which spares the validators an attestation.
+
+Tests, which fail without the fix: `a_new_transfer_does_not_wait_for_the_proofs_of_a_window_of_expired_transfers` and `the_requests_of_transfers_whose_expiry_the_caller_has_proved_are_cancelled`.
+The cost: a halted validator can get a new window of transfers for each period of validity, and refuses what exceeds its quota.
