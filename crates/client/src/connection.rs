@@ -25,6 +25,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use self::connector::{Connector, Sender, Target, find_cause};
+use self::health::Urgency;
 use crate::config::describe_validator;
 use crate::error::RequestError;
 use crate::tls::TlsClient;
@@ -105,7 +106,7 @@ impl Connection {
     /// Makes the next request reconnect if the connection [is broken](Self::is_broken). That of a slow
     /// validator is kept, since a handshake would add to its load.
     pub fn close(&self) {
-        if self.is_broken(false) {
+        if self.connector.is_broken(Urgency::Read) {
             self.release_socket();
         }
     }
@@ -123,7 +124,10 @@ impl Connection {
     /// Records that a request is overdue, and returns whether the connection no longer delivers. It gets
     /// more time if the client `has_alternative`: another validator that answers.
     pub fn is_broken(&self, has_alternative: bool) -> bool {
-        self.connector.is_broken(has_alternative)
+        self.connector.is_broken(match has_alternative {
+            true => Urgency::Standby,
+            false => Urgency::Submission,
+        })
     }
 
     /// Lets one of the callers that lack the proof of `slot` request it at a time.
@@ -252,7 +256,7 @@ impl Connection {
         check_status(self.send_request(request, Bytes::new()).await?).await
     }
 
-    /// Only a whole response shows that the connection delivers, since headers pass a full HTTP/2 window.
+    /// Records a whole response, which shows that the connection delivers.
     fn record_response<T>(&self, result: Result<T, RequestError>) -> Result<T, RequestError> {
         if !matches!(result, Err(RequestError::Transport(_))) {
             self.connector.record_response();

@@ -14,10 +14,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::dialer::connect_host;
-use super::health::Health;
+use super::health::{Health, Urgency};
 use super::socket::{Socket, SocketHandle};
 use crate::error::RequestError;
-use crate::failover::timing::MAX_REQUEST_TIMEOUT;
+use crate::failover::timing::{HANDSHAKE_TIMEOUT, MAX_REQUEST_TIMEOUT};
 use crate::tls::{DiagnosedStream, TlsClient};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -92,15 +92,15 @@ impl Connector {
     }
 
     pub fn record_response(&self) {
-        self.state.lock().health.record_response();
+        self.state.lock().health.clear_silence();
     }
 
     /// An attempt to connect has its own timeouts, and is never broken.
-    pub fn is_broken(&self, has_alternative: bool) -> bool {
+    pub fn is_broken(&self, urgency: Urgency) -> bool {
         let State { sender, health, .. } = &mut *self.state.lock();
         sender.as_ref().is_some_and(|sender| {
             let backoff = sender.socket.get_retransmission_backoff();
-            health.record_timeout(Instant::now(), backoff, has_alternative)
+            health.record_timeout(Instant::now(), backoff, self.get_read_count(), urgency)
         })
     }
 
@@ -150,17 +150,15 @@ async fn connect_target(
         state,
         read_count,
     };
-    let (socket, tls_timeout) = (
-        Socket::new(stream),
-        handshake.state.lock().health.record_connection(),
-    );
+    handshake.state.lock().health.clear_silence();
+    let socket = Socket::new(stream);
     let handle = socket.get_handle();
     let start_session = async {
         let Some(tls) = credentials else {
             return handshake.start_http2(socket, handle).await;
         };
-        let stream = (timeout(tls_timeout, tls.connect_stream(&target.host, socket)).await)
-            .map_err(|_| RequestError::Timeout(tls_timeout))??;
+        let stream = (timeout(HANDSHAKE_TIMEOUT, tls.connect_stream(&target.host, socket)).await)
+            .map_err(|_| RequestError::Timeout(HANDSHAKE_TIMEOUT))??;
         handshake.start_http2(stream, handle).await
     };
     let record_failure = |error: &RequestError| {

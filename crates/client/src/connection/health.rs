@@ -6,18 +6,31 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::failover::timing::{
-    BROKEN_RETRANSMISSION_BACKOFF, MIN_RECONNECT_LIMIT, RECONNECT_BACKOFF, SILENCE_BACKOFF,
+    BROKEN_RETRANSMISSION_BACKOFF, MIN_RECONNECT_LIMIT, RECONNECT_BACKOFF, SILENCE_TIMEOUT,
     STABLE_CONNECTION_AGE,
 };
 
-const ALTERNATIVE_SILENCE_FACTOR: u32 = 4;
+/// How urgently a caller needs another connection. Its value multiplies `SILENCE_TIMEOUT`.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    /// A read asks only at the end of an attempt, and its attempts grow.
+    Read = 1,
+    Submission = 2,
+    /// Another validator answers, and this one may only be frozen.
+    Standby = 8,
+}
+
+/// The time since the first timeout after a response.
+struct Silence {
+    started_at: Instant,
+    timeout: Duration,
+    /// The bytes that were read, and when that count was first seen.
+    last_read: (u64, Instant),
+}
 
 #[derive(Default)]
 pub(super) struct Health {
-    /// The first timeout since a response, and the silence after it from which the connection counts as broken.
-    silence: Option<(Instant, Duration)>,
-    /// The connections since the last response.
-    silent_count: u32,
+    silence: Option<Silence>,
     /// The consecutive connections that ended before `STABLE_CONNECTION_AGE`.
     unstable_count: u32,
 }
@@ -27,39 +40,32 @@ fn apply_jitter(delay: Duration) -> Duration {
 }
 
 impl Health {
-    pub fn record_response(&mut self) {
-        (self.silence, self.silent_count) = (None, 0);
-    }
-
-    /// Records a new TCP connection, and returns the timeout of its handshakes.
-    pub fn record_connection(&mut self) -> Duration {
+    /// Records a whole response, or a new connection.
+    pub fn clear_silence(&mut self) {
         self.silence = None;
-        self.silent_count = self.silent_count.saturating_add(1);
-        self.get_silence_timeout()
     }
 
-    fn get_silence_timeout(&self) -> Duration {
-        SILENCE_BACKOFF.get_delay(self.silent_count)
-    }
-
-    /// Records that a request is overdue, and returns whether the connection is broken. A proxy
-    /// acknowledges bytes that it cannot deliver, so a long silence counts too: a longer one if the client
-    /// `has_alternative`, since a frozen validator is silent as well.
+    /// Records that a request is overdue, and returns whether the connection is broken. A proxy acknowledges
+    /// bytes that it cannot deliver, so a silence counts too. So does a long time in which `read_count` grows
+    /// without a whole response, since headers pass a full HTTP/2 window.
     pub fn record_timeout(
         &mut self,
         now: Instant,
         retransmission_backoff: Option<Duration>,
-        has_alternative: bool,
+        read_count: u64,
+        urgency: Urgency,
     ) -> bool {
-        let timeout = self.get_silence_timeout();
-        let (since, timeout) = *(self.silence).get_or_insert_with(|| (now, apply_jitter(timeout)));
-        let factor = if has_alternative {
-            ALTERNATIVE_SILENCE_FACTOR
-        } else {
-            1
-        };
-        now >= since + timeout * factor
-            || retransmission_backoff >= Some(BROKEN_RETRANSMISSION_BACKOFF)
+        let silence = self.silence.get_or_insert_with(|| Silence {
+            started_at: now,
+            timeout: apply_jitter(SILENCE_TIMEOUT),
+            last_read: (read_count, now),
+        });
+        if silence.last_read.0 != read_count {
+            silence.last_read = (read_count, now);
+        }
+        retransmission_backoff >= Some(BROKEN_RETRANSMISSION_BACKOFF)
+            || now >= silence.last_read.1 + silence.timeout * urgency as u32
+            || now >= silence.started_at + silence.timeout * Urgency::Standby as u32
     }
 
     /// Records that a connection or its handshake failed at `age`, and returns the delay before the next.
@@ -84,20 +90,29 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
-    fn a_connection_is_broken_without_acknowledgements_or_after_a_growing_silence() {
+    fn a_connection_is_broken_without_acknowledgements_or_after_a_silence() {
         let (mut health, now) = (Health::default(), Instant::now());
-        assert!(!health.record_timeout(now, Some(SECOND / 10), false));
-        assert!(health.record_timeout(now, Some(SECOND), false));
-        assert!(!health.record_timeout(now + 5 * SECOND, None, false));
-        assert!(!health.record_timeout(now + 23 * SECOND, None, true));
-        assert!(health.record_timeout(now + 48 * SECOND, None, true));
-        health.record_response();
-        for timeout_s in [12, 24, 48, 64, 64] {
-            assert!(!health.record_timeout(now, None, false));
-            assert!(!health.record_timeout(now + (timeout_s / 2 - 1) * SECOND, None, false));
-            assert!(health.record_timeout(now + timeout_s * SECOND, None, false));
-            health.record_connection();
+        assert!(!health.record_timeout(now, Some(SECOND / 10), 0, Urgency::Read));
+        assert!(health.record_timeout(now, Some(SECOND), 0, Urgency::Standby));
+        for (urgency, timeout_s) in [
+            (Urgency::Read, 6),
+            (Urgency::Submission, 12),
+            (Urgency::Standby, 48),
+        ] {
+            health.clear_silence();
+            let results = [0, timeout_s / 2 - 1, timeout_s]
+                .map(|time_s| health.record_timeout(now + time_s * SECOND, None, 0, urgency));
+            assert_eq!(results, [false, false, true], "{timeout_s} s");
         }
+    }
+
+    #[test]
+    fn bytes_without_a_whole_response_keep_a_connection_for_a_bounded_time() {
+        let (mut health, now) = (Health::default(), Instant::now());
+        let results = [0, 12, 23, 48].map(|time_s| {
+            health.record_timeout(now + time_s * SECOND, None, time_s.into(), Urgency::Read)
+        });
+        assert_eq!(results, [false, false, false, true]);
     }
 
     #[test]

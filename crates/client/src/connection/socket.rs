@@ -77,7 +77,8 @@ impl AsyncWrite for Socket {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(target_os = "linux")]
+#[cfg(test)]
 mod tests {
     use socket2::{SockFilter, SockRef};
     use tokio::io::AsyncWriteExt;

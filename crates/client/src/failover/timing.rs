@@ -23,16 +23,16 @@ pub(crate) const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The delay after a failed request or an `overloaded` answer.
 pub(crate) const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(25), Duration::from_millis(500));
-/// How long a connection whose bytes are acknowledged may deliver no response after a timeout, by the number
-/// of connections since the last response. It exceeds a validator's own timeout for a handshake.
-pub(crate) const SILENCE_BACKOFF: Backoff =
-    Backoff::new(Duration::from_secs(12), MAX_REQUEST_TIMEOUT);
+/// The unit of the time for which a connection whose bytes are acknowledged may deliver nothing after a timeout.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The timeout of a TLS handshake. It exceeds a validator's own.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(12);
 /// TCP's retransmission timer reaches this interval after about a second without an acknowledgement.
 pub(crate) const BROKEN_RETRANSMISSION_BACKOFF: Duration = Duration::from_millis(800);
 /// The delay before a new connection, from the second consecutive one that failed before `STABLE_CONNECTION_AGE`.
 pub(crate) const RECONNECT_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
-pub(crate) const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(30);
+pub(crate) const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(10);
 /// The limit of that delay if the connection failed at once.
 pub(crate) const MIN_RECONNECT_LIMIT: Duration = Duration::from_millis(500);
 /// The time between checks whether the connection of an overdue probe is broken.
