@@ -32,6 +32,9 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     }
     run_process(core_count, async |termination| {
         let validator = Validator::start(&config).await?;
+        // Clients reconnect when the API is slow, so their handshakes must not slow it further.
+        (validator.get_server())
+            .configure_handshake_thread(|| lower_thread_priority(ThreadPriority::Background));
         // The chain's threads have started, so only those of the API inherit this.
         lower_thread_priority(ThreadPriority::Transfers);
         validator.serve_until(async { _ = termination.await }).await

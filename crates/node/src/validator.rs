@@ -208,6 +208,10 @@ impl Validator {
         self.server.get_local_address()
     }
 
+    pub(crate) fn get_server(&self) -> &Server {
+        &self.server
+    }
+
     /// Serves the API until `shutdown` completes or the core stops. Then answers the open requests,
     /// fsyncs the archive and unlocks the data directory.
     pub async fn serve_until(self, shutdown: impl Future<Output = ()>) -> Result<(), Error> {

@@ -16,6 +16,8 @@ const QUEUE_TIME: Duration = Duration::from_millis(750);
 /// For this long after a request has waited for [`QUEUE_TIME`], the connection gets no burst.
 const DELAY_MEMORY: Duration = Duration::from_secs(4);
 const MIN_QUEUE_BYTES: usize = 32 << 10;
+/// The waits for the I/O thread between a response and the admission that replaces it, with a margin for growth.
+const IO_WAITS_PER_CYCLE: u32 = 4;
 
 /// Up to this many open submissions of all connections are answered without a noticeable delay.
 const MAX_OPEN_REQUEST_COUNT: usize = 1024;
@@ -32,7 +34,10 @@ struct State {
     open_bytes: usize,
     /// When each request of either kind was received, ascending.
     request_times: VecDeque<Instant>,
-    /// The admitted bytes, which decay with [`QUEUE_TIME`], as of a time.
+    /// What is added to [`QUEUE_TIME`] for waits that other clients cause. A smaller window would not shorten
+    /// them, so it would shrink in every cycle.
+    io_wait: Duration,
+    /// The admitted bytes, which decay with the sum of those times, as of a time.
     recent_bytes: Option<(f64, Instant)>,
     delayed_at: Option<Instant>,
 }
@@ -48,7 +53,7 @@ impl State {
 
     fn get_recent_bytes(&self, now: Instant) -> f64 {
         self.recent_bytes.map_or(0.0, |(byte_count, updated_at)| {
-            byte_count * (-(now - updated_at).div_duration_f64(QUEUE_TIME)).exp()
+            byte_count * (-(now - updated_at).div_duration_f64(QUEUE_TIME + self.io_wait)).exp()
         })
     }
 }
@@ -69,16 +74,23 @@ pub(crate) struct OpenRequest<'a> {
 }
 
 impl OpenRequest<'_> {
-    /// Records that `byte_count` of its bytes were admitted, and the others refused.
-    pub fn record_admission(&mut self, byte_count: usize) {
+    /// Records that `byte_count` of its bytes were admitted, and the others refused. The request has
+    /// since waited `io_wait` for the I/O thread.
+    pub fn record_admission(&mut self, byte_count: usize, io_wait: Duration) {
         let (mut state, now) = (self.window.state.lock(), Instant::now());
         state.queued_bytes -= std::mem::take(&mut self.queued_bytes);
         self.admitted_bytes += byte_count;
         state.open_bytes += byte_count;
         state.recent_bytes = Some((state.get_recent_bytes(now) + byte_count as f64, now));
-        if now - self.received_at >= QUEUE_TIME {
+        let total_wait = now - self.received_at;
+        if total_wait >= QUEUE_TIME {
             state.delayed_at = Some(now);
         }
+        let sample = match total_wait.saturating_sub(io_wait) < QUEUE_TIME {
+            true => IO_WAITS_PER_CYCLE * io_wait.min(total_wait),
+            false => Duration::ZERO,
+        };
+        state.io_wait = sample.max((3 * state.io_wait + sample) / 4);
     }
 }
 
@@ -153,7 +165,7 @@ mod tests {
         delay: Duration,
     ) -> OpenRequest<'_> {
         let mut request = window.open_request(byte_count, Instant::now() - delay);
-        request.record_admission(byte_count);
+        request.record_admission(byte_count, Duration::ZERO);
         request
     }
 
@@ -198,13 +210,33 @@ mod tests {
         assert_eq!(total_count.load(Relaxed), 19);
     }
 
+    /// KB682.
+    #[tokio::test(start_paused = true)]
+    async fn a_full_window_grows_while_only_the_io_thread_is_late() {
+        let window = AdmissionWindow::new(Arc::default());
+        let mut byte_count = 1_000_000;
+        for _ in 0..5 {
+            advance(QUEUE_TIME).await;
+            let mut request = window.open_request(byte_count, Instant::now());
+            advance(QUEUE_TIME).await;
+            request.record_admission(byte_count, QUEUE_TIME);
+            advance(QUEUE_TIME).await;
+            drop(request);
+            byte_count = window.get_window_bytes(BURST_BYTES);
+        }
+        assert!(
+            (2_000_000..BURST_BYTES).contains(&byte_count),
+            "{byte_count}"
+        );
+    }
+
     /// KB15.
     #[tokio::test(start_paused = true)]
     async fn small_requests_that_wait_for_admission_close_the_window() {
         let window = AdmissionWindow::new(Arc::default());
         let mut requests = [(); 20].map(|()| window.open_request(1000, Instant::now()));
         advance(LATE_REQUEST_AGE).await;
-        requests[0].record_admission(1000);
+        requests[0].record_admission(1000, Duration::ZERO);
         assert_eq!(window.get_window_bytes(BURST_BYTES), 1000);
         drop(requests);
         assert_eq!(window.get_window_bytes(BURST_BYTES), MIN_QUEUE_BYTES);

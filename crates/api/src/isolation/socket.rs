@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -100,6 +101,14 @@ impl Socket {
     /// Returns the time of the last successful write, or of the accept.
     pub fn get_write_time(&self) -> Instant {
         self.state.lock().written_at
+    }
+
+    /// Returns whether the I/O driver has seen the client close or reset the connection.
+    pub fn is_read_closed(&self) -> bool {
+        let state = self.state.lock();
+        let ready = (state.stream.as_ref())
+            .and_then(|stream| stream.ready(Interest::READABLE).now_or_never());
+        ready.is_some_and(|ready| ready.is_ok_and(Ready::is_read_closed))
     }
 
     pub fn has_written(&self) -> bool {

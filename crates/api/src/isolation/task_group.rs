@@ -19,7 +19,7 @@ const MAX_TURN_TIME: Duration = Duration::from_millis(50);
 /// A run queue of a group. Each gets a [`QUANTUM`] in turn, so neither waits for the other's backlog.
 #[derive(Clone, Copy)]
 enum Lane {
-    /// The requests that have waited for something. A block can wake thousands at once.
+    /// The requests and handshakes that have waited for something. A block can wake thousands at once.
     Resumed,
     /// All other polls: sockets and new requests, among them the probes.
     Main,
@@ -40,6 +40,11 @@ impl Spawner {
         self.send_task(Box::pin(task), Lane::Main);
     }
 
+    /// Like [`Self::spawn_task`], but its polls after the first do not queue with new tasks.
+    pub fn spawn_request(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.send_task(Box::pin(task), Lane::Resumed);
+    }
+
     fn send_task(&self, task: BoxFuture<'static, ()>, wake_lane: Lane) {
         let _ = self.0.send(Event::Spawn(task, self.clone(), wake_lane));
     }
@@ -47,7 +52,7 @@ impl Spawner {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Spawner {
     fn execute(&self, request: F) {
-        self.send_task(Box::pin(request), Lane::Resumed);
+        self.spawn_request(request);
     }
 }
 

@@ -55,7 +55,7 @@ impl HandshakeQueue {
             spawner
         });
         let group_reference = spawner.clone();
-        spawner.spawn_task(task.map(move |()| drop(group_reference)));
+        spawner.spawn_request(task.map(move |()| drop(group_reference)));
     }
 }
 
@@ -83,6 +83,10 @@ impl Handshaker {
             runtime: handle.clone(),
             queue: HandshakeQueue { thread, groups },
         })
+    }
+
+    pub fn run_on_thread(&self, job: impl FnOnce() + Send + 'static) {
+        self.runtime.spawn(async { job() });
     }
 
     /// Adds the task that accepts connections to `tasks`. The current runtime serves them.
@@ -119,8 +123,12 @@ impl Handshaker {
             return;
         };
         let accepting = self.acceptor.clone().accept_client(socket.clone());
-        let state = pool.state.clone();
+        let (state, queued_socket) = (pool.state.clone(), socket.clone());
         let accepting = async move {
+            // Under overload, most attempts are abandoned while they wait for this thread.
+            if queued_socket.is_read_closed() {
+                return Ok(None);
+            }
             let (stream, session) = accepting.await?;
             let Some(session) = session else {
                 // It stays within the thread, the count and the timeout of handshakes.

@@ -63,6 +63,13 @@ impl Server {
         self.local_addr
     }
 
+    /// Runs `configure` on the thread of the TLS handshakes, if there is one.
+    pub fn configure_handshake_thread(&self, configure: impl FnOnce() + Send + 'static) {
+        if let Listener::Tls(handshaker) = &self.listener {
+            handshaker.run_on_thread(configure);
+        }
+    }
+
     /// Serves `api` until `shutdown` completes, then answers every waiting request and returns.
     /// The backend must keep persisting submissions until then.
     pub async fn serve(self, api: Api, shutdown: impl Future<Output = ()>) {

@@ -7,6 +7,7 @@ use delmora_mempool::{Overload, Run};
 use delmora_types::Fingerprints;
 use delmora_types::api::TransferResult;
 use delmora_types::api::TransferStatus::{Expired, Indeterminate};
+use delmora_types::clock::get_unix_time_ms;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::{attach_absences, limit_waiting_expiries};
@@ -72,8 +73,9 @@ impl Submission<'_> {
             (self.admit_transfers(candidates, copies, RepeatPolicy::AnswerFromIndex)).await?;
         let byte_count =
             charged_bytes * admissions.count_admitted() / count_transfers(candidates).max(1);
-        open_request.record_admission(byte_count);
         let admitted_at_ms = admissions.time_ms;
+        let io_wait = Duration::from_millis(get_unix_time_ms().saturating_sub(admitted_at_ms));
+        open_request.record_admission(byte_count, io_wait);
         let is_backlogged = [Overload::Window, Overload::Bytes, Overload::Verification]
             .into_iter()
             .any(|cause| admissions.has_refusal(cause));
