@@ -148,6 +148,11 @@ impl Connection {
         }
     }
 
+    /// Returns the bytes that have arrived, also those of an incomplete HTTP/2 frame.
+    pub fn get_received_bytes(&self) -> u64 {
+        self.connector.get_read_count()
+    }
+
     pub async fn get_status(&self) -> Result<Status, RequestError> {
         self.get_json("/v1/status").await
     }

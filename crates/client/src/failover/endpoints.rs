@@ -11,9 +11,10 @@ use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
     CANARY_BACKOFF, COLD_RESPONSE_TIME, CONNECTION_CHECK_INTERVAL, FAILURE_PENALTY, FAULT_WEIGHT,
-    IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT,
-    RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE,
-    estimate_response_time, get_link_delay, get_overload_pause,
+    IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, MOVE_PAUSE_ALLOWANCE,
+    PROOF_POLL_TIMEOUT, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
+    ROUND_TRIP_GROWTH_DIVISOR, SLOT_TOLERANCE, estimate_response_time, get_link_delay,
+    get_overload_pause,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -62,12 +63,12 @@ pub(super) struct EndpointState {
     is_parked: bool,
     /// Whether the caller has found the connection of an overdue probe broken.
     is_broken: bool,
-    /// The response times of the last two status requests, and the shortest so far.
+    /// The response times of the last two status requests, and the shortest recent one with the time of its last update.
     probe_times: [Duration; 2],
-    min_probe_time: Duration,
+    min_probe_time: (Duration, Time),
     /// How long it is spared optional work, with jitter; zero unless it is slow. See [`get_overload_pause`].
     pub overload_pause: Duration,
-    /// It gets no probe before this time.
+    /// Before this time it gets only the probes that detect a failure or find a replacement.
     paused_until: Time,
     /// The size of its last padding, or 0 if it may have a new connection since, and when that was sent.
     pub padding_bytes: usize,
@@ -101,10 +102,12 @@ impl EndpointState {
         own_delay: Duration,
         outbox: &mut Outbox,
     ) {
-        self.min_probe_time = self.min_probe_time.min(probe_time);
+        let (min_time, updated_at) = self.min_probe_time;
+        let growth = (outbox.now - updated_at) / ROUND_TRIP_GROWTH_DIVISOR;
+        let min_time = min_time.saturating_add(growth).min(probe_time);
+        self.min_probe_time = (min_time, outbox.now);
         self.probe_times = [probe_time, self.probe_times[0]];
-        let delay =
-            (probe_time.min(self.probe_times[1])).saturating_sub(self.min_probe_time + own_delay);
+        let delay = (probe_time.min(self.probe_times[1])).saturating_sub(min_time + own_delay);
         self.overload_pause = outbox.apply_jitter(get_overload_pause(delay));
         self.paused_until = match self.overload_pause.is_zero() {
             true => Time::ZERO,
@@ -160,7 +163,7 @@ impl Endpoints {
             is_parked: false,
             is_broken: false,
             probe_times: [Duration::ZERO; 2],
-            min_probe_time: Duration::MAX,
+            min_probe_time: (Duration::MAX, Time::ZERO),
             overload_pause: Duration::ZERO,
             paused_until: Time::ZERO,
             padding_bytes: 0,
@@ -258,18 +261,27 @@ impl Endpoints {
             && settled_at < self.states[active].impaired_at
     }
 
-    /// Requests the status of `endpoint` at `due_at`, unless such a request is open. Returns whether it did.
+    /// Like [`Self::request_urgent_status_at`], after the pause of a slow validator.
     pub fn request_status_at(
         &mut self,
         endpoint: EndpointIndex,
         due_at: Time,
         outbox: &mut Outbox,
-    ) -> bool {
-        let is_sent = self.send_probe(endpoint, Request::Status, due_at, outbox);
-        if is_sent {
+    ) {
+        let due_at = due_at.max(self.states[endpoint].paused_until);
+        self.request_urgent_status_at(endpoint, due_at, outbox);
+    }
+
+    /// Requests the status of `endpoint` at `due_at`, unless such a request is open.
+    pub fn request_urgent_status_at(
+        &mut self,
+        endpoint: EndpointIndex,
+        due_at: Time,
+        outbox: &mut Outbox,
+    ) {
+        if self.send_probe(endpoint, Request::Status, due_at, outbox) {
             self.states[endpoint].probed_at = Some(outbox.now);
         }
-        is_sent
     }
 
     /// Returns when the next status request is due if they are `interval` apart.
@@ -285,7 +297,10 @@ impl Endpoints {
 
     /// Keeps a request for a proof of `slot` open at `endpoint`.
     pub fn request_proof(&mut self, endpoint: EndpointIndex, slot: Slot, outbox: &mut Outbox) {
-        self.send_probe(endpoint, Request::Proof(slot), Time::ZERO, outbox);
+        let due_at = self.states[endpoint]
+            .paused_until
+            .saturating_sub(MOVE_PAUSE_ALLOWANCE);
+        self.send_probe(endpoint, Request::Proof(slot), due_at, outbox);
     }
 
     fn send_probe(
@@ -297,7 +312,7 @@ impl Endpoints {
     ) -> bool {
         let is_equal = |probe: &Probe| probe.endpoint == endpoint && probe.request == request;
         let state = &self.states[endpoint];
-        let due_at = (due_at.max(state.probe_backoff.ends_at)).max(state.paused_until);
+        let due_at = due_at.max(state.probe_backoff.ends_at);
         let is_open = state.is_parked || self.probes.values().any(is_equal);
         if is_open || !outbox.poll_timer(due_at) {
             return false;
