@@ -53,7 +53,7 @@ The builds also differ in twelve minutes of other changes. The full peak was not
 
 The first version took 2,756 to 6,428 ms. Each check read 64 summaries from disk in 10 ms, and the attester's pause made that 50, so its queue grew. The ledger now caches those slots.
 
-**Not solved.** A bank with fewer than 256 transfers at risk still needs one of the 250 assertions a second. That matters after a halt that outlasts the deadlines of thousands of small banks. Batching claims across a validator's clients is the remedy, and was not tried.
+**Not solved.** A bank with fewer than 256 transfers at risk still needs one of the 250 assertions a second. That matters after a halt that outlasts the deadlines of thousands of small banks. Claims are now [batched across a validator's clients](bugs/kb539-one-assertion-for-each-bank.md).
 
 ## Tests
 

@@ -22,18 +22,20 @@ const STREAM_ENTRY_BYTES: usize = 1024;
 const MAX_RESET_STREAMS: usize = 8192;
 /// How long it remembers each.
 const RESET_STREAM_RETENTION: Duration = Duration::from_secs(5);
-/// The part of the limit that new work leaves to admitted work. The shares alone leave a part only
-/// while the clients are few.
+/// The part of the limit that only the admitted work of small clients may use. The shares alone leave
+/// a part only while the clients are few.
 const COMPLETION_RESERVE_DIVISOR: usize = 16;
-/// The multiple of the free memory outside that reserve that a client may hold.
-const UNRESERVED_FACTOR: usize = 16;
+/// A client is small while it holds at most this part of the limit.
+const SMALL_CLIENT_DIVISOR: usize = 128;
+/// A [`Priority`] times this is the multiple of the free memory outside the reserve that a client may hold.
+const UNRESERVED_FACTOR: usize = 3;
 
 /// What memory is for. The value is the multiple of the free memory that a client may hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
     /// A buffer that only saves time: up to half of the limit.
     Cache = 1,
-    /// New work: up to two thirds, and not the reserve for completions.
+    /// New work: up to two thirds.
     Admission = 2,
     /// The response to admitted work: up to six sevenths. Beyond that, connections are closed.
     Completion = 6,
@@ -52,11 +54,14 @@ impl Priority {
             Some((factor * free_bytes).checked_sub(client_bytes)? / (factor + 1))
         };
         let headroom = compute_share(self as usize, max_bytes);
-        if self == Self::Completion {
+        if self == Self::Completion && client_bytes <= max_bytes / SMALL_CLIENT_DIVISOR {
             return headroom;
         }
         let unreserved_bytes = max_bytes - max_bytes / COMPLETION_RESERVE_DIVISOR;
-        headroom.min(compute_share(UNRESERVED_FACTOR, unreserved_bytes))
+        headroom.min(compute_share(
+            UNRESERVED_FACTOR * self as usize,
+            unreserved_bytes,
+        ))
     }
 }
 
@@ -324,6 +329,27 @@ mod tests {
             reservation
                 .add_bytes(24 << 10, Priority::Completion)
                 .unwrap();
+        }
+    }
+
+    /// KB910.
+    #[test]
+    fn clients_that_read_no_responses_leave_memory_for_new_work() {
+        for client_count in [1, 3, 10] {
+            let budget = MemoryBudget::new(256 * MIB);
+            let clients = Vec::from_iter((0..client_count).map(|_| budget.add_client()));
+            // Responses are charged after the fact, until their client would lose its connections.
+            while clients
+                .iter()
+                .all(|client| client.get_headroom(Priority::Completion) > Some(0))
+            {
+                (clients.iter()).for_each(|client| client.replace_charge(0, 4096));
+            }
+            let headroom = budget.add_client().get_headroom(Priority::Admission);
+            assert!(
+                headroom > Some(10 * MIB / client_count),
+                "{client_count}: {headroom:?}"
+            );
         }
     }
 
