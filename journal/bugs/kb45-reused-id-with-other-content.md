@@ -20,4 +20,4 @@ Refusing the file without `f + 1` current validators would let one listed valida
 A cheaper check, by one validator or by a sample, would widen this.
 
 Test: `a_reused_id_with_other_content_stops_its_file`, and the model in `chain_model.rs`. The tester's script passes.
-Cost: each new row is looked up at `f + 1` validators, or at all that are listed. For 200,000 new rows, `status`, which is that lookup with the parsing and the results, took 2.2, 2.4 and 3.0 s, and the whole `submit` 5.7, 6.2 and 5.6 s (development build, four shared cores, load average 79). A hung validator among at most `f + 1` listed ones delays a file by one lookup timeout, up to 12 s.
+Cost: each new row is looked up at `f + 1` validators, or at all that are listed. [Later measurements](../bulk-lookup-round-trips.md) found the cost in round trips, and cut them. For 200,000 new rows, `status`, which is that lookup with the parsing and the results, took 2.2, 2.4 and 3.0 s, and the whole `submit` 5.7, 6.2 and 5.6 s (development build, four shared cores, load average 79). A hung validator among at most `f + 1` listed ones delays a file by one lookup timeout, up to 12 s.

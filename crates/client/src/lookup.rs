@@ -2,8 +2,13 @@
 
 pub(crate) mod confirmation;
 pub(crate) mod parts;
+mod prefetch;
 pub(crate) mod request;
+pub(crate) mod window;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use delmora_types::AbsenceClaim;
@@ -16,6 +21,7 @@ use tokio::time::sleep;
 
 use self::confirmation::Confirmer;
 use self::parts::Parts;
+use self::prefetch::Prefetch;
 use self::request::request_lookups;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
@@ -36,13 +42,25 @@ pub(crate) struct LookupContext {
     hung_endpoints: Mutex<Vec<EndpointIndex>>,
     /// The endpoints that have stated that they are at the tip.
     current_endpoints: Mutex<Vec<EndpointIndex>>,
+    /// Whether the last answered request had no proof, so that the next probably needs further validators too.
+    expects_unused: AtomicBool,
     confirmer: Confirmer,
+}
+
+impl LookupContext {
+    /// Returns the endpoints to ask after `first`, and how many of them at once: `f`, and half as many spare ones.
+    fn list_others(&self, pool: &Pool, first: EndpointIndex) -> (Vec<EndpointIndex>, usize) {
+        let mut endpoints = pool.list_alternatives(first);
+        endpoints.retain(|endpoint| !self.hung_endpoints.lock().contains(endpoint));
+        let max_faults = pool.verifier.get_configuration().get_max_faults();
+        (endpoints, max_faults + max_faults.div_ceil(2))
+    }
 }
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 /// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
 pub(crate) async fn look_up_keys(
-    pool: &Pool,
+    pool: &Arc<Pool>,
     keys: &[LookupKey],
     context: &LookupContext,
 ) -> Result<Vec<IdState>, Error> {
@@ -50,10 +68,14 @@ pub(crate) async fn look_up_keys(
     let (mut parts, mut merged) = (Parts::new(keys), Vec::new());
     let timeout = get_lookup_timeout(keys.len());
     let read = |endpoint, part| request_lookups(pool, endpoint, part);
+    let (mut others, count) = context.list_others(pool, pool.get_read_endpoint());
+    others.truncate(count * usize::from(context.expects_unused.load(Relaxed)));
+    let prefetch = Prefetch::new(pool, keys, &others);
     while let Some((first, part, lookups)) = parts.read_next(pool, read).await? {
         let timeout = pool.scale_timeout(timeout);
-        merged.extend(ask_others(pool, part, first, lookups, timeout, context).await);
+        merged.extend(ask_others(pool, part, first, lookups, timeout, (context, &prefetch)).await);
     }
+    (context.expects_unused).store(!merged.iter().any(IdState::is_proved), Relaxed);
     Ok(merged)
 }
 
@@ -64,7 +86,7 @@ async fn ask_others(
     first: EndpointIndex,
     mut lookups: Vec<IdState>,
     timeout: Duration,
-    context: &LookupContext,
+    (context, prefetch): (&LookupContext, &Prefetch<'_>),
 ) -> Vec<IdState> {
     let open_indices: Vec<_> = (0..keys.len())
         .filter(|&index| !lookups[index].is_complete())
@@ -84,17 +106,20 @@ async fn ask_others(
     let ask_within = async |endpoint, timeout| {
         (
             endpoint,
-            apply_timeout(timeout, request_lookups(pool, endpoint, &open_keys)).await,
+            apply_timeout(
+                timeout,
+                prefetch.request_lookups(pool, endpoint, &open_keys),
+            )
+            .await,
         )
     };
     let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
     let mut answering_endpoints = vec![first];
-    let mut open_endpoints = pool.list_alternatives(first);
-    open_endpoints.retain(|endpoint| !context.hung_endpoints.lock().contains(endpoint));
+    let (mut open_endpoints, asked_count) = context.list_others(pool, first);
     let mut alternatives = open_endpoints.clone().into_iter();
     let mut requests: FuturesUnordered<_> = alternatives
         .by_ref()
-        .take(missing_count + missing_count.div_ceil(2))
+        .take(asked_count)
         .map(ask_endpoint)
         .collect();
     let (parameters, now_ms) = (pool.verifier.get_parameters(), get_unix_time_ms());
@@ -137,6 +162,8 @@ async fn ask_others(
         }
     }
     drop(requests);
+    // The requests below need answers from after a validator has shown that it is current.
+    prefetch.cancel_requests();
     // If those that answered lag, the only current validator may be among the others. A current
     // one has an answer for a deadline that has passed, so then `f + 1` must state that they are current.
     let settled_ms = get_unix_time_ms().saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    IdKind, MemberId, Parameters, ToSigningKey, Transfer, TransferBody, TransferKey,
+    IdKind, MemberId, Parameters, SigningKey, ToSigningKey, Transfer, TransferBody, TransferKey,
 };
 
 use self::chain::Operation;
@@ -65,8 +65,7 @@ impl Client {
         get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
-        let run = Run::new(self, Operation::Submit, get_secret_key, visit);
+        let run = self.start_signing_run(Operation::Submit, get_secret_key, visit);
         run.process_payments(payments.into_iter()).await
     }
 
@@ -77,8 +76,7 @@ impl Client {
         get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
-        let mut run = Run::new(self, Operation::Submit, get_secret_key, visit);
+        let mut run = self.start_signing_run(Operation::Submit, get_secret_key, visit);
         run.skips_lookup = true;
         run.process_payments(payments.into_iter()).await
     }
@@ -92,8 +90,7 @@ impl Client {
         get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
-        let run = Run::new(self, Operation::Retry, get_secret_key, visit);
+        let run = self.start_signing_run(Operation::Retry, get_secret_key, visit);
         run.process_payments(payments.into_iter()).await
     }
 
@@ -108,9 +105,21 @@ impl Client {
         get_secret_key: impl Fn(MemberId) -> &'a K,
         visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let get_secret_key = |member| Some(get_secret_key(member).to_signing_key());
-        let run = Run::new(self, Operation::Cancel, get_secret_key, visit);
+        let run = self.start_signing_run(Operation::Cancel, get_secret_key, visit);
         run.process_payments(payments.into_iter()).await
+    }
+
+    fn start_signing_run<'a, K: ToSigningKey + ?Sized + 'a, E: From<Error>, V>(
+        &self,
+        operation: Operation,
+        get_secret_key: impl Fn(MemberId) -> &'a K,
+        visit: V,
+    ) -> Run<'_, impl Fn(MemberId) -> Option<SigningKey>, V>
+    where
+        V: FnMut(usize, PaymentResult) -> Result<(), E>,
+    {
+        let get_secret_key = move |member| Some(get_secret_key(member).to_signing_key());
+        Run::new(self, operation, get_secret_key, visit)
     }
 
     /// Looks up each payment, the renewal of a dated id whose range has ended, and the retries of a refused

@@ -201,6 +201,25 @@ async fn a_search_among_new_transfers_asks_only_for_a_sample() {
     assert!(network.count_looked_up_keys(0) < 20);
 }
 
+/// KB45. Its chunk follows others without a proof, so the further validators are asked in advance.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_validator_cannot_hide_the_only_used_id_of_a_large_lookup() {
+    let network = MockNetwork::start(4).await;
+    let mut keys = Vec::from_iter((0..12_000).map(|_| build_key(generate_transfer_id())));
+    let paid = [create_transfer(&network)];
+    keys[11_001] = paid[0].as_ref().get_key();
+    network.finalize_transfers(&paid).await;
+    for index in 0..2 {
+        network.set_behavior(index, Behavior::FixedStatus(TransferStatus::Unknown));
+        let client = start_client_with(&network, |config| config.endpoints.truncate(2));
+        let lookups = client.look_up_transfers(&keys).await.unwrap();
+        let found = (0..keys.len()).filter(|&index| lookups[index] != Lookup::Unknown);
+        assert_eq!(Vec::from_iter(found), [11_001]);
+        assert!(matches!(lookups[11_001], Lookup::Finalized { .. }));
+        network.set_behavior(index, Behavior::Honest);
+    }
+}
+
 #[tokio::test]
 async fn a_lookup_proves_an_expiry_only_with_the_deadline_and_enough_signatures() {
     let network = MockNetwork::start(4).await;

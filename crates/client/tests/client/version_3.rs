@@ -345,8 +345,8 @@ async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_found_and_not_can
     }
 }
 
-#[tokio::test]
-async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed() {
+/// Returns a network whose version 3 has paid a dated id long before its date, that id and that date.
+async fn start_with_early_payment() -> (MockNetwork, [u8; 16], u64) {
     let network = MockNetwork::start_version_3(4, WINDOW_MS, 8 * WINDOW_MS).await;
     let now_ms = get_unix_time_ms();
     let date_ms = now_ms - 2 * WINDOW_MS;
@@ -356,7 +356,13 @@ async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed() {
     network.set_lag_ms(4 * WINDOW_MS).await;
     network.switch_to_version_4().await;
     network.set_lag_ms(0).await;
-    let renewal = build_payment(id, now_ms, Some(date_ms));
+    (network, id, date_ms)
+}
+
+#[tokio::test]
+async fn a_uuid_v7_that_version_3_paid_long_before_its_time_is_not_renewed() {
+    let (network, id, date_ms) = start_with_early_payment().await;
+    let renewal = build_payment(id, date_ms + 2 * WINDOW_MS, Some(date_ms));
     let result = submit_payment(&start_client(&network), &network, &renewal).await;
     assert_eq!(result.status, PaymentStatus::Finalized, "{}", result.reason);
     assert_eq!(result.applied.unwrap().0.as_ref().get_id(), id);
@@ -433,15 +439,8 @@ async fn a_post_dated_id_is_not_paid_again_if_the_statement_is_too_long_to_check
 /// KB512.
 #[tokio::test]
 async fn the_absence_of_a_whole_id_is_not_final_without_the_statement_or_the_migration() {
-    let network = MockNetwork::start_version_3(4, WINDOW_MS, 8 * WINDOW_MS).await;
-    let now_ms = get_unix_time_ms();
-    let date_ms = now_ms - 2 * WINDOW_MS;
-    let id = make_dated_id(date_ms, "early");
-    let early = sign_body(&network, &build_dated_body(id, now_ms - 8 * WINDOW_MS));
-    network.finalize_transfers(&[early]).await;
-    network.set_lag_ms(4 * WINDOW_MS).await;
-    network.switch_to_version_4().await;
-    network.set_lag_ms(0).await;
+    let (network, id, date_ms) = start_with_early_payment().await;
+    let now_ms = date_ms + 2 * WINDOW_MS;
     let client = start_client_with(&network, |config| config.max_history_transfer_count = 0);
     let result = look_up_payment(&client, &build_payment(id, date_ms, None)).await;
     assert!(!result.status.is_final(), "{:?}", result.status);
