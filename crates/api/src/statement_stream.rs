@@ -32,6 +32,8 @@ const PROOF_INTERVAL_BYTES: usize = 1 << 20;
 const MAX_INLINE_TRANSFER_COUNT: usize = 128;
 /// The charge for a page that is read ahead, until its size is known.
 const READ_AHEAD_BYTES: usize = 1 << 20;
+/// A skip reads one period's head, so a shorter one saves nothing.
+const MIN_SKIP_COUNT: u64 = 2;
 
 pub(crate) struct StatementStream {
     state: Arc<State>,
@@ -45,6 +47,8 @@ pub(crate) struct StatementStream {
     /// The size of the bodies since the last proof.
     unproved_bytes: usize,
     proved_at: Instant,
+    /// How many periods the next page without transfers tries to skip.
+    skip_count: u64,
 }
 
 fn append_frame(output: &mut Vec<u8>, format: Format, frame: &StatementFrame) {
@@ -172,6 +176,7 @@ impl StatementStream {
             output: Vec::new(),
             unproved_bytes: 0,
             proved_at: Instant::now(),
+            skip_count: 0,
         };
         let start = StatementStart {
             version: StatementStart::VERSION,
@@ -260,10 +265,14 @@ impl StatementStream {
         let to = range.to.unwrap_or(Slot(u64::MAX));
         self.flush_output(&body).await?;
         loop {
-            let page = match next_page.map(|(page, _reservation)| page) {
+            let mut page = match next_page.map(|(page, _reservation)| page) {
                 Some(page) => page,
                 None => load_next_page(&state, &caller, range, slot).await?,
             };
+            match page.slots.is_empty() {
+                true => page.last_slot = self.skip_idle_periods(page.last_slot, to).await,
+                false => self.skip_count = 0,
+            }
             slot = page.last_slot;
             let (read_result, is_proved) = tokio::join!(
                 read_page_ahead(&state, &caller, range, slot),
@@ -277,6 +286,35 @@ impl StatementStream {
         let end = StatementFrame::End(wait_for_slot_proof(&state, &caller, to, None).await?.value);
         append_frame(&mut self.output, self.format, &end);
         self.flush_output(&body).await
+    }
+
+    /// Returns the end of some periods after `slot` and through `to` in which the member has no transfer,
+    /// or `slot`. Their number doubles with each call, so an idle range costs its logarithm.
+    async fn skip_idle_periods(&mut self, slot: Slot, to: Slot) -> Slot {
+        let period = self.state.reader.get_statement_period();
+        let last_slot = to.min(self.state.chain.get_finalized_slot());
+        let available_count = last_slot.0.saturating_sub(slot.0) / period;
+        if !slot.0.is_multiple_of(period) || available_count < MIN_SKIP_COUNT {
+            return slot;
+        }
+        if self.skip_count < MIN_SKIP_COUNT {
+            self.skip_count += 1;
+            return slot;
+        }
+        let count = self.skip_count.min(available_count);
+        let end_slot = slot + count * period;
+        // Boxed, so that a follower of the chain is not charged for this future.
+        match Box::pin(self.load_head(end_slot)).await {
+            Ok(Some((head, _))) if head.count == self.last_number => {
+                self.skip_count = 2 * count;
+                end_slot
+            }
+            // If that period is unreadable, the stream fails only once it has reached it.
+            _ => {
+                self.skip_count = count / 4;
+                slot
+            }
+        }
     }
 
     /// Writes `page`, and returns whether a proof follows it. The range ends at `to`.

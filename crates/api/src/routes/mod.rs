@@ -3,6 +3,7 @@
 mod blocks;
 mod configuration;
 mod coverage;
+mod cycle_search;
 mod extract;
 mod flow_headers;
 mod guard;

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::ops::ControlFlow::{Break, Continue};
-use std::ops::Range;
 use std::time::Duration;
 
 use axum::Json;
@@ -10,13 +9,14 @@ use axum::body::{Body, Bytes};
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::Response;
 use delmora_types::api::{AccountProof, SettlementStatus};
-use delmora_types::settlement::{Account, SettlementState};
+use delmora_types::settlement::{Account, Cycle, SettlementState};
 use delmora_types::{ChainState, MemberId, Slot};
 use futures_util::stream;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
+use super::cycle_search::CycleSearch;
 use super::extract::{Context, Path, Query, parse_field};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
@@ -65,12 +65,8 @@ fn get_settlement(state: &ChainState) -> Result<&SettlementState, ApiError> {
     (state.get_settlement()).ok_or_else(|| ApiError::not_found("settlement", detail.to_owned()))
 }
 
-/// Returns the periods that can have `cycle`, or `None` if the answer is `tip`.
-fn list_candidate_periods(tip: &ChainState, cycle: u64, period: u64) -> Option<Range<u64>> {
-    let (oldest, slot) = (tip.get_settlement()?.get_cycles()[0], tip.get_link().slot);
-    // N4: the state at the end of the period of a cycle's last slot still has that cycle.
-    let periods = 1..oldest.first_slot.0.div_ceil(period).min(slot.0 / period) + 1;
-    (1..oldest.number).contains(&cycle).then_some(periods)
+fn get_cycles(state: &ChainState) -> &[Cycle] {
+    (state.get_settlement()).map_or(&[], SettlementState::get_cycles)
 }
 
 /// Returns what `extract` takes from the state after a published slot that `parameters` select.
@@ -96,8 +92,8 @@ async fn read_state<T: Send + 'static>(
                 "no state of slot {min_slot} or later is in memory"
             ))
         })?;
-        match list_candidate_periods(&tip, cycle, period) {
-            Some(periods) => Ok(Continue(periods)),
+        match CycleSearch::start(cycle, period, slot, get_cycles(&tip)) {
+            Some(search) => Ok(Continue(search)),
             None => extract_tip(&tip).map(Break),
         }
     };
@@ -105,33 +101,31 @@ async fn read_state<T: Send + 'static>(
         Some(class) => caller.run_job(class, read_tip).await??,
         None => read_tip()?,
     };
-    let mut periods = match selection {
+    let mut search = match selection {
         Break(output) => return Ok(output),
-        Continue(periods) => periods,
+        Continue(search) => search,
     };
-    // Old history may be unavailable, so the search goes back from the newest period in growing steps.
-    let mut step = 1;
-    while !periods.is_empty() {
-        let number = (periods.end.saturating_sub(step)).max(periods.start.midpoint(periods.end));
-        let (extract, remaining) = (extract.clone(), periods.clone());
+    while let Some(number) = search.select_period() {
+        let (extract, current_search) = (extract.clone(), search.clone());
         let read_period = move |reader: &dyn ChainReader, slot| {
-            let stored = reader.read_period_state(slot)?;
+            let (stored, mut next_search) =
+                (reader.read_period_state(slot)?, current_search.clone());
             Ok(
-                match stored.get_settlement().map(SettlementState::get_cycles) {
-                    Some([first, ..]) if cycle < first.number => Continue(remaining.start..number),
-                    Some([.., last]) if cycle < last.number => Break(extract(&stored)),
-                    _ => Continue(number + 1..remaining.end),
+                match next_search.record_state(number, get_cycles(&stored)) {
+                    true => Break(extract(&stored)),
+                    false => Continue(next_search),
                 },
             )
         };
         let classes = [WorkClass::LocalState, WorkClass::ColdState];
         let reading =
             (state.chain).read_slot_as(caller, Slot(number * period), classes, read_period);
-        match reading.await? {
-            Break(result) => return result,
-            Continue(remaining) => periods = remaining,
+        match reading.await {
+            Ok(Break(result)) => return result,
+            Ok(Continue(next_search)) => search = next_search,
+            Err(_) if search.record_failure() => {}
+            Err(error) => return Err(error),
         }
-        step *= 2;
     }
     let detail = format!("no stored state has the closed cycle {cycle}");
     Err(ApiError::service_unavailable(detail))

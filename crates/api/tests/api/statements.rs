@@ -235,6 +235,29 @@ async fn followers_get_each_active_slot_proved_without_a_storage_read() {
 }
 
 #[tokio::test]
+async fn the_reads_of_a_statement_grow_with_its_transfers_and_not_with_its_range() {
+    const SLOT_COUNT: u64 = 500 * STATEMENT_PERIOD;
+    let fixture = Fixture::start().await;
+    for slot in 1..=SLOT_COUNT {
+        let has_transfer = [5, 1200, 1201, SLOT_COUNT - 3].contains(&slot);
+        let ids = has_transfer.then_some(u128::from(slot));
+        fixture.finalize_block(&fixture.sign_transfers(0, ids));
+    }
+    let fixture = fixture.restart().await;
+    for (from, to) in [(1, SLOT_COUNT), (6, 1199), (700, 1200), (1202, 3001)] {
+        let range = build_range(0, from, Some(to));
+        fixture.backend.block_read_count.store(0, Ordering::Relaxed);
+        let frames = fetch_frames(&fixture, range).await;
+        let read_count = fixture.backend.block_read_count.load(Ordering::Relaxed);
+        assert!(read_count < SLOT_COUNT as usize / 8, "{read_count} reads");
+        let mut verifier = StatementVerifier::new(range);
+        let parts = accept_frames(&fixture, &mut verifier, frames).unwrap();
+        assert!(verifier.is_complete());
+        assert_eq!(list_entries(&parts), list_expected_entries(&fixture, range));
+    }
+}
+
+#[tokio::test]
 async fn a_range_without_a_statement_gets_an_error() {
     let fixture = start_chain().await.restart().await;
     expect_problem(
