@@ -24,19 +24,25 @@ impl Pool {
     where
         F: Future<Output = Result<T, RequestError>>,
     {
-        // A long timeout is for a validator that works on the request.
-        let needs_probes = attempt_timeout > REQUEST_TIMEOUT && self.connections.len() > 1;
-        let read = &read;
-        let read_while_responsive = |endpoint: EndpointIndex, _| async move {
-            let probe_timeout = self.scale_timeout(REQUEST_TIMEOUT);
-            let silence = self.connections[endpoint].wait_for_silence(probe_timeout);
-            tokio::select! {
-                biased;
-                result = read(endpoint) => result,
-                error = silence, if needs_probes => Err(error),
-            }
-        };
-        (self.read_with_hedging(attempt_timeout, Duration::MAX, read_while_responsive)).await
+        let read =
+            |endpoint, _| self.read_while_responsive(endpoint, attempt_timeout, read(endpoint));
+        (self.read_with_hedging(attempt_timeout, Duration::MAX, read)).await
+    }
+
+    /// Fails `read` once `endpoint` is silent. A long `timeout` is for a validator that works on the request.
+    pub async fn read_while_responsive<T>(
+        &self,
+        endpoint: EndpointIndex,
+        timeout: Duration,
+        read: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let probe_timeout = self.scale_timeout(REQUEST_TIMEOUT);
+        let needs_probes = timeout > probe_timeout * 3 / 2 && self.connections.len() > 1;
+        tokio::select! {
+            biased;
+            result = read => result,
+            error = self.connections[endpoint].wait_for_silence(probe_timeout), if needs_probes => Err(error),
+        }
     }
 
     /// Like [`Self::read_with_failover`], and also asks a second validator after `hedge_delay`. `read` gets

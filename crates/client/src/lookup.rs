@@ -103,17 +103,11 @@ async fn ask_others(
     let answered_at = tokio::time::Instant::now();
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     let mut missing_count = max_faults;
-    let ask_within = async |endpoint, timeout| {
-        (
-            endpoint,
-            apply_timeout(
-                timeout,
-                prefetch.request_lookups(pool, endpoint, &open_keys),
-            )
-            .await,
-        )
+    let send_request = |endpoint| prefetch.request_lookups(pool, endpoint, &open_keys);
+    let ask_endpoint = async |endpoint| {
+        let request = pool.read_while_responsive(endpoint, timeout, send_request(endpoint));
+        (endpoint, apply_timeout(timeout, request).await)
     };
-    let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
     let mut answering_endpoints = vec![first];
     let (mut open_endpoints, asked_count) = context.list_others(pool, first);
     let mut alternatives = open_endpoints.clone().into_iter();
@@ -177,7 +171,10 @@ async fn ask_others(
     };
     let ask_late = async |endpoint| {
         sleep(TIP_STATUS_TIMEOUT).await;
-        ask_within(endpoint, pool.read_timeout).await
+        (
+            endpoint,
+            apply_timeout(pool.read_timeout, send_request(endpoint)).await,
+        )
     };
     let mut late_requests: FuturesUnordered<_> = open_endpoints.into_iter().map(ask_late).collect();
     let ask_when_current = async |endpoint| {
@@ -251,5 +248,31 @@ async fn resolve_disputes(
         if !matches!(state, IdState::Indeterminate(_)) {
             lookups[index] = state;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::{MemberId, TransferKey};
+
+    use super::*;
+    use crate::pool::tests::create_pool;
+
+    /// KB931.
+    #[tokio::test(start_paused = true)]
+    async fn a_large_lookup_does_not_wait_its_timeout_for_a_frozen_further_validator() {
+        let (pool, _listener) = create_pool(2);
+        let key = TransferKey {
+            debtor_member: MemberId(0),
+            id: [0; 16],
+        };
+        let (pool, keys) = (Arc::new(pool), [key.into(); 1000]);
+        let (context, prefetch) = (LookupContext::default(), Prefetch::new(&pool, &keys, &[]));
+        context.current_endpoints.lock().push(0);
+        let (started_at, lookups) = (tokio::time::Instant::now(), vec![IdState::Unknown; 1000]);
+        let timeout = get_lookup_timeout(keys.len());
+        ask_others(&pool, &keys, 0, lookups, timeout, (&context, &prefetch)).await;
+        assert!(started_at.elapsed() < Duration::from_secs(3));
+        assert_eq!(*context.hung_endpoints.lock(), [1]);
     }
 }

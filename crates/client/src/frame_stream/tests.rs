@@ -27,6 +27,8 @@ enum Behavior {
     Paced(u64, Duration),
     /// Sends bytes without a proof, in one of this many time slices.
     Dripping(u32),
+    /// Sends 32 MiB without a proof as fast as an honest one, which then fail their confirmation.
+    Flooding,
     /// Has each part this long after the chain, which produces four a second.
     Live(Duration),
 }
@@ -125,6 +127,12 @@ impl PartReader for Reader {
         }
         match behavior {
             Behavior::Paced(first_index, delay) if item >= first_index => sleep(delay).await,
+            Behavior::Flooding => {
+                while self.link.get_byte_count() < 32 << 20 {
+                    network.send_slice(&self.link).await;
+                }
+                return Err(RequestError::from_invalid("invented entries"));
+            }
             Behavior::Live(lag) => {
                 sleep_until(network.started_at + Duration::from_millis(250 * item) + lag).await;
             }
@@ -194,6 +202,19 @@ async fn one_faulty_validator_at_most_doubles_a_read() {
             "seed {seed}, {behaviors:?}: {time:?} for {plain_time:?}"
         );
     }
+}
+
+/// KB930.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the flood delays the read"]
+async fn a_validator_that_floods_a_slow_link_is_left_before_its_limit() {
+    let behaviors = [Behavior::Flooding, Behavior::Honest];
+    let network = Network::new(&behaviors, 2_500_000, 1, 1_250_000);
+    let time = network.read_all(0, 30).await;
+    assert!(
+        time < 3 * network.get_plain_time(),
+        "the flood delays the read: {time:?}"
+    );
 }
 
 /// KB544.

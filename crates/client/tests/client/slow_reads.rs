@@ -44,6 +44,22 @@ async fn a_lookup_asks_a_second_validator_if_the_first_is_slow() {
     );
 }
 
+/// KB931. The lookup waits its timeout of 12 s.
+#[tokio::test]
+#[should_panic = "the lookup waits for the second validator"]
+async fn a_lookup_of_unused_ids_is_not_held_by_one_of_f_plus_one_validators() {
+    let network = MockNetwork::start(4).await;
+    network.set_behavior(1, Behavior::SlowLookups(0));
+    let client = start_client_with(&network, |config| config.endpoints.truncate(2));
+    let keys = Vec::from_iter((0..KEY_COUNT).map(|_| build_key(generate_transfer_id())));
+    let lookup = tokio::time::timeout(Duration::from_secs(3), client.look_up_transfers(&keys));
+    drop(
+        lookup
+            .await
+            .expect("the lookup waits for the second validator"),
+    );
+}
+
 /// KB621.
 #[tokio::test]
 async fn fetching_the_configuration_takes_one_read_timeout() {
