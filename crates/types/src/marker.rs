@@ -56,7 +56,10 @@ impl Marker {
             Self::Batch { row_count, digest } => {
                 ("#BA", [&row_count.to_be_bytes()[..], &digest.0].concat())
             }
-            Self::Import(ids) => ("#IM", ids.iter().flat_map(codec::encode_value).collect()),
+            Self::Import(ids) => {
+                let entries = Vec::from_iter(ids.iter().map(codec::encode_value));
+                ("#IM", entries.concat())
+            }
             Self::Progress(slot) => ("#PR", codec::encode_value(slot)),
             Self::Migrated => ("#MI", Vec::new()),
         };
@@ -66,51 +69,59 @@ impl Marker {
             creditor_member: key.debtor_member,
             currency: currency.into(),
             expires_at_ms,
-            remittance: hex::encode(payload),
+            remittance: const_hex::encode(payload),
             ..TransferBody::default()
         }
     }
 
-    /// Returns the marker that `body` is. Only the output of [`Self::to_body`] is valid.
-    pub fn from_body(body: &TransferBody) -> Result<Self> {
-        let payload = hex::decode(&body.remittance).map_err(|error| {
+    /// Decodes the fields of a marker, and ignores a payload that its `currency` does not take.
+    fn decode_fields(currency: &str, remittance: &str) -> Result<Self> {
+        let payload = const_hex::decode(remittance).map_err(|error| {
             Error::reject_field("remittance", format_args!("a marker needs hex: {error}"))
         })?;
-        let key = TransferKey {
-            debtor_member: body.debtor_member,
-            id: body.id,
-        };
-        let kind = key.get_kind();
-        let (marker, has_valid_id) = match body.currency.as_str() {
-            "#CA" => (Self::Cancel, true),
+        Ok(match currency {
+            "#CA" => Self::Cancel,
             "#BA" => {
                 let (row_count, digest) = codec::decode_value("remittance", &payload)?;
                 let row_count = u64::from_be_bytes(row_count);
-                (Self::Batch { row_count, digest }, kind == IdKind::Reserved)
+                Self::Batch { row_count, digest }
             }
             "#IM" => {
-                let ids: Vec<_> = (payload.chunks(IMPORT_BYTES))
-                    .map(|bytes| codec::decode_value("remittance", bytes))
-                    .collect::<Result<_>>()?;
+                let mut ids = Vec::with_capacity(payload.len() / IMPORT_BYTES);
+                for bytes in payload.chunks(IMPORT_BYTES) {
+                    ids.push(codec::decode_value("remittance", bytes)?);
+                }
                 let (count, limit) = (ids.len(), Self::MAX_IMPORT_COUNT);
                 ensure!(
                     (1..=limit).contains(&count),
                     "remittance",
                     "expected 1 to {limit} imported ids, found {count}"
                 );
-                (Self::Import(ids), kind == IdKind::Dated)
+                Self::Import(ids)
             }
-            "#PR" => (
-                Self::Progress(codec::decode_value("remittance", &payload)?),
-                kind == IdKind::Reserved,
-            ),
-            "#MI" => (Self::Migrated, key.id == derive_migrated_marker_id()),
+            "#PR" => Self::Progress(codec::decode_value("remittance", &payload)?),
+            "#MI" => Self::Migrated,
             _ => {
                 return Err(Error::reject_field(
                     "currency",
                     "expected 3 ASCII capital letters, or the code of a marker",
                 ));
             }
+        })
+    }
+
+    /// Returns the marker that `body` is. Only the output of [`Self::to_body`] is valid.
+    pub fn from_body(body: &TransferBody) -> Result<Self> {
+        let marker = Self::decode_fields(&body.currency, &body.remittance)?;
+        let key = TransferKey {
+            debtor_member: body.debtor_member,
+            id: body.id,
+        };
+        let has_valid_id = match marker {
+            Self::Cancel => true,
+            Self::Batch { .. } | Self::Progress(_) => key.get_kind() == IdKind::Reserved,
+            Self::Import(_) => key.get_kind() == IdKind::Dated,
+            Self::Migrated => key.id == derive_migrated_marker_id(),
         };
         ensure!(
             has_valid_id,
@@ -137,8 +148,10 @@ impl TransferRef<'_> {
     /// Returns the content of a marker, or `None` for a payment.
     #[inline]
     pub fn get_marker(self) -> Option<Marker> {
-        (self.is_marker())
-            .then(|| Marker::from_body(&self.to_body()).expect("transfer is well formed"))
+        (self.is_marker()).then(|| {
+            Marker::decode_fields(self.get_currency(), self.get_remittance())
+                .expect("transfer is well formed")
+        })
     }
 
     /// Iterates over the keys whose index entries its execution reads: its own, then those that it imports.
