@@ -144,3 +144,23 @@ def test_the_forms_of_a_payment_are_paid_once_while_gateways_are_killed(network:
     assert set(counts.values()) == {1}
     assert {key: codes for key, codes in answers.items() if len(codes) > 1} == {}
     assert {amount for (amount, _), codes in answers.items() if codes == {"ACSC"}} == set(counts)
+
+
+def test_resends_of_an_open_payment_share_its_work(tmp_path: Path) -> None:
+    """Without quota the payment stays open. Nine copies of its padded message would exceed the open bytes."""
+    with start_network(tmp_path / "devnet", "--permanent-id-quota", "0") as network:
+        network.apply_change("--permanent-id-quota", "0=1")
+        url = network.add_gateway(0, payment_timeout_ms="600000").url
+        transfer = write_transfer(generate_uetr(), "TX-1")
+        wait_until(
+            lambda: b"quota" in send_request(f"{url}/payments?timeout_ms=1000", write_message(transfer))[1],
+            "the payment is over the quota",
+        )
+        for _ in range(12):
+            message = write_message(transfer) + b" " * 30_000_000
+            assert post_message(url, message, "/payments?timeout_ms=0") == ["PDNG NARR"]
+        network.apply_change("--permanent-id-quota", "0=100")
+        assert post_message(url, write_message(transfer)) == ["ACSC"]
+        assert post_message(url, write_message(transfer), "/payments?timeout_ms=0") == ["ACSC"]
+        assert post_message(url, write_message(transfer.replace("Müller", "Other"))) == ["RJCT AM05"]
+        assert len(network.read_statement(0)) == 1

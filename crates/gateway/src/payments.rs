@@ -22,6 +22,7 @@ use uuid::Uuid;
 use self::candidate::Candidate;
 use self::claims::{ClaimClock, ClaimContext};
 use self::comparison::{Comparison, IdUse};
+use self::detached::ResendKey;
 pub(crate) use self::plan::Plan;
 use self::plan::{CANCELLATION_TIMEOUT, Cancellation, OpenMessage, RETRY_DELAY};
 use self::predecessors::OpenCandidates;
@@ -43,10 +44,12 @@ mod claim_model;
 mod claim_rounds;
 mod claims;
 pub(crate) mod comparison;
+pub(crate) mod detached;
 mod ledger_view;
 pub(crate) mod open_claims;
 mod plan;
 mod predecessors;
+mod recent;
 
 /// A payment waits at least this long for its date's marker and for a current directory, whatever its `timeout_ms`.
 const MIN_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,13 +61,25 @@ pub(crate) enum Operation {
     Cancel,
 }
 
-/// A future that continues as a task if its caller is dropped or stops waiting.
-struct DetachOnDrop(Option<BoxFuture<'static, ()>>);
+/// The work on a message, which continues as a task if its caller is dropped or stops waiting.
+struct DetachOnDrop {
+    future: Option<BoxFuture<'static, ()>>,
+    message: Arc<OpenMessage>,
+    resend_keys: Vec<(usize, ResendKey)>,
+}
 
 impl Drop for DetachOnDrop {
     fn drop(&mut self) {
-        if let (Some(future), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
-            runtime.spawn(future);
+        if let (Some(future), Ok(runtime)) = (self.future.take(), Handle::try_current()) {
+            let OpenMessage {
+                gateway, statuses, ..
+            } = &*self.message;
+            let registration = (gateway.detached_payments)
+                .register_message(statuses.clone(), std::mem::take(&mut self.resend_keys));
+            runtime.spawn(async move {
+                future.await;
+                drop(registration);
+            });
         }
     }
 }
@@ -374,7 +389,15 @@ impl Gateway {
                     Err(Reason::new(ReasonCode::Cancelled, "it is cancelled"))
                 }
                 (Operation::Pay, Some(reason)) => Err(reason),
-                (Operation::Pay, None) => self.build_body(directory, message, index, id)?,
+                (Operation::Pay, None) => {
+                    let key = self.detached_payments.compute_key(message, index, id);
+                    if let Some(payment) = self.detached_payments.find_payment(&key) {
+                        plan.resends.push((index, payment));
+                        continue;
+                    }
+                    plan.resend_keys.push((index, key));
+                    self.build_body(directory, message, index, id)?
+                }
             };
             let candidate = self.build_candidate(directory, (message, index), id, result);
             match candidate.claims.is_empty() {
@@ -424,23 +447,43 @@ impl Gateway {
     /// The work continues after that, also if the caller is dropped.
     pub(crate) async fn decide_transactions(
         self: Arc<Self>,
-        plan: Plan,
+        mut plan: Plan,
         source: MessageSource,
         deadline: Instant,
     ) -> Vec<Status> {
         let count = plan.submissions.len()
             + plan.cancellations.len()
             + plan.rejections.len()
-            + plan.candidates.len();
+            + plan.candidates.len()
+            + plan.resends.len();
         let open = Arc::new(OpenMessage {
             gateway: self,
             source,
-            statuses: Mutex::new(vec![None; count]),
+            statuses: Arc::new(Mutex::new(vec![None; count])),
         });
-        let mut work = DetachOnDrop(None);
-        let future = work.0.insert(Box::pin(open.clone().execute_plan(plan)));
+        let mut resends = std::mem::take(&mut plan.resends);
+        let mut work = DetachOnDrop {
+            future: None,
+            message: open.clone(),
+            resend_keys: std::mem::take(&mut plan.resend_keys),
+        };
+        let future = work
+            .future
+            .insert(Box::pin(open.clone().execute_plan(plan)));
         if timeout_at(deadline, future).await.is_ok() {
-            work.0 = None;
+            work.future = None;
+        }
+        for (_, payment) in &mut resends {
+            if timeout_at(deadline, payment.wait_for_status())
+                .await
+                .is_err()
+            {
+                break;
+            }
+        }
+        for (index, payment) in resends {
+            let status = payment.get_status();
+            open.statuses.lock()[index] = status;
         }
         let report_open = || report_pending("no outcome is proved yet; send the message again");
         let statuses = open.statuses.lock();

@@ -202,6 +202,20 @@ impl Message {
         Hash::compute_in_domain("delmora/v4/values", &[xml.as_bytes()])
     }
 
+    /// Returns the text of transaction `index`, with all that it takes from its message and that is compared.
+    pub fn get_text_key(&self, index: usize) -> impl std::hash::Hash {
+        let transaction = &self.transactions[index];
+        (
+            self.get_document().get_definition(),
+            self.get_element(index),
+            transaction.settlement_date,
+            [
+                &transaction.debtor_agent.ids,
+                &transaction.creditor_agent.ids,
+            ],
+        )
+    }
+
     /// Returns whether transaction `index` of this pacs.028 names only other messages than `paid`.
     fn names_other_message(&self, index: usize, paid: &Self) -> bool {
         let paid_id = find_identifier(paid.get_document().get_body(), &["GrpHdr/MsgId"]);

@@ -9,7 +9,7 @@ use quick_xml::escape::escape;
 pub(crate) const NAMESPACE_ATTRIBUTE: &str = "xmlns";
 pub(crate) const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Element {
     pub name: CompactString,
     pub attributes: Vec<(Cow<'static, str>, String)>,

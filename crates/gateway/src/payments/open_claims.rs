@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::claims::{Claimant, ClaimedAmount, Id};
 use super::ledger_view::ClaimOutcome;
+use super::recent::RecentMap;
 
 pub(super) type ClaimResult = Result<ClaimOutcome, Error>;
 type SharedResult = Shared<oneshot::Receiver<ClaimResult>>;
@@ -25,8 +26,8 @@ const MAX_WINNER_COUNT: usize = 20_000;
 struct ClaimTable {
     /// The claims that wait for a result, each with the id of its payment. The client's limit on pending bytes bounds them.
     open: HashMap<Id, (Id, SharedResult)>,
-    /// The recent winners among returns, newer first. Each later return of their payment reads them all.
-    winners: [HashMap<Id, Claimant>; 2],
+    /// The recent winners among returns. Each later return of their payment reads them all.
+    winners: RecentMap<Id, Claimant, MAX_WINNER_COUNT>,
 }
 
 impl ClaimTable {
@@ -34,10 +35,7 @@ impl ClaimTable {
         if let ClaimOutcome::Won(winner) = outcome
             && winner.amount != ClaimedAmount::default()
         {
-            if self.winners[0].len() == MAX_WINNER_COUNT {
-                self.winners[1] = std::mem::take(&mut self.winners[0]);
-            }
-            self.winners[0].insert(id, winner);
+            self.winners.insert_value(id, winner);
         }
     }
 }
@@ -91,7 +89,7 @@ impl OpenClaims {
         own: Claimant,
     ) -> (Id, impl Future<Output = ClaimResult> + use<>) {
         let mut table = self.0.lock();
-        if let Some(winner) = (table.winners.iter()).find_map(|winners| winners.get(&marker.id)) {
+        if let Some(winner) = table.winners.get_value(&marker.id) {
             return (
                 winner.id,
                 Either::Left(ready(Ok(ClaimOutcome::Won(*winner)))),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_iso20022::{Reason, ReasonCode, Status};
+use delmora_iso20022::{Reason, ReasonCode};
 use delmora_types::{TransferBody, TransferKey};
-use parking_lot::Mutex;
 
 use super::candidate::Candidate;
+use super::detached::{EarlierPayment, ResendKey, Statuses};
 use crate::gateway::Gateway;
 use crate::source::MessageSource;
 
@@ -30,6 +30,10 @@ pub(crate) struct Plan {
     pub(super) rejections: Vec<(usize, Reason)>,
     /// The transactions that are paid or cancelled after their claims.
     pub(super) candidates: Vec<Candidate>,
+    /// The transactions that an earlier request decides.
+    pub(super) resends: Vec<(usize, EarlierPayment)>,
+    /// The keys of the other valid transactions.
+    pub(super) resend_keys: Vec<(usize, ResendKey)>,
 }
 
 impl Plan {
@@ -62,5 +66,5 @@ impl Plan {
 pub(super) struct OpenMessage {
     pub(super) gateway: Arc<Gateway>,
     pub(super) source: MessageSource,
-    pub(super) statuses: Mutex<Vec<Option<Status>>>,
+    pub(super) statuses: Statuses,
 }
