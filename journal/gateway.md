@@ -84,6 +84,8 @@ Bytes of a singly signed transfer, against the target of 650:
 
 ## Speed
 
+These runs precede the [claims](gateway-claims.md), which add a slot to a payment with a `TxId`.
+
 `measure_load` at 20,000 a second for 8 s, with the Fedwire pacs.008. The gateway had four cores, the generator four, and four validators eight, on a machine with other work.
 
 | Build | CPU for a message, µs | p99 through the gateway, ms | p99 of the client alone | Peak memory, MB |

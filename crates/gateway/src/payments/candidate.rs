@@ -389,7 +389,13 @@ impl<'a> Evaluation<'a> {
                 Predecessor::Open(id, outcome.is_some())
             }
             outcome => Predecessor::Rejected {
-                is_over_limit: outcome == Some(PaymentOutcome::LimitExceeded),
+                is_over_limit: matches!(
+                    outcome,
+                    Some(PaymentOutcome::Rejected {
+                        is_over_limit: true,
+                        ..
+                    })
+                ),
             },
         }
     }
@@ -433,7 +439,9 @@ impl<'a> Evaluation<'a> {
         let paid = (self.candidate.compared_payments.iter()).find(|paid| paid.id == id);
         paid.ok_or_else(|| {
             self.requests.comparisons.push((self.position, id));
-            self.requests.payment_lookups.entry(id).or_insert(false);
+            for id in [id, self.candidate.id] {
+                self.requests.payment_lookups.entry(id).or_insert(false);
+            }
             Interruption::Blocked
         })
     }
@@ -458,6 +466,12 @@ impl<'a> Evaluation<'a> {
             Predecessor::Paid(id, _) => id,
         };
         let paid = self.get_compared_payment(id)?;
+        if let Some(PaymentOutcome::Rejected { slot, .. }) = self.view.get_payment(&claim.own.id)
+            && slot < paid.slot
+        {
+            // That is its correction, which precedes it only in a sequence that its first request did not have.
+            return Err(Interruption::Decided(Decision::UseId(None)));
+        }
         let decision = match (&paid.comparison, &paid.status) {
             (Comparison::Equal, _) if self.sibling_ids.contains(&id) => {
                 let text = "another transaction of this message has the same id, and is paid";

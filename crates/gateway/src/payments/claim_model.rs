@@ -207,6 +207,7 @@ struct Model {
     is_dated: bool,
     start_ms: u64,
     ledger: HashMap<Id, IdUse>,
+    slots: HashMap<Id, Slot>,
     requests: Vec<Request>,
     events: Vec<Event>,
     /// The requests whose lookups learn nothing until the ledger changes.
@@ -246,6 +247,7 @@ impl Model {
             faults,
             payments,
             ledger: HashMap::new(),
+            slots: HashMap::new(),
             requests: Vec::new(),
             events: Vec::new(),
             waiting: Vec::new(),
@@ -423,8 +425,11 @@ impl Model {
             Some(IdUse::Payment((number, index))) => PaymentOutcome::Paid(
                 (&get_amount(&build_body(&self.requests[*number].message, *index, id))).into(),
             ),
-            Some(IdUse::LimitExceeded) => PaymentOutcome::LimitExceeded,
-            Some(_) => PaymentOutcome::Rejected,
+            Some(IdUse::Marker(_)) => PaymentOutcome::Unusable,
+            Some(id_use) => PaymentOutcome::Rejected {
+                slot: self.slots[&id],
+                is_over_limit: matches!(id_use, IdUse::LimitExceeded),
+            },
             None => PaymentOutcome::Open,
         }
     }
@@ -449,7 +454,7 @@ impl Model {
         };
         ComparedPayment {
             id,
-            slot: Slot(1),
+            slot: self.slots[&id],
             comparison,
             status,
         }
@@ -476,16 +481,19 @@ impl Model {
                 }
             }
         }
+        // One validator answers for all payments.
+        let is_outdated = self.has_error();
         for id in requests.payment_lookups.keys() {
             let mut outcome = self.get_outcome(*id);
-            if outcome != PaymentOutcome::Open && self.has_error() {
+            if outcome != PaymentOutcome::Open && is_outdated {
                 (outcome, is_idle) = (PaymentOutcome::Open, false);
             }
             let view = &mut self.requests[number].rounds.view;
             is_idle &= view.get_payment(id).is_some();
             view.record_payment(*id, outcome);
         }
-        for (position, id) in &requests.comparisons {
+        is_idle &= !is_outdated;
+        for (position, id) in requests.comparisons.iter().filter(|_| !is_outdated) {
             if let Some(IdUse::Payment(paid)) = self.ledger.get(id) {
                 let index = self.requests[number].rounds.candidates[*position].index;
                 let compared = self.compare_forms((number, index), *paid, *id);
@@ -526,6 +534,7 @@ impl Model {
             Event::Answer(gateway, id) => self.answer_marker(gateway, id),
             Event::Execute(id, id_use) => {
                 self.ledger.entry(id).or_insert(id_use);
+                (self.slots.entry(id)).or_insert(Slot(self.ledger.len() as u64));
                 (self.events).extend(
                     self.waiting
                         .drain(..)
@@ -617,7 +626,15 @@ impl Model {
             has_cancellations,
             ..
         } = self.faults;
+        let mut form_statuses = HashMap::new();
         for ((number, index), decision) in &self.decisions {
+            let is_paid = self.get_status(decision).is_ok();
+            let form = &self.requests[*number].forms[*index];
+            assert_eq!(
+                *form_statuses.entry(form).or_insert(is_paid),
+                is_paid,
+                "ACSC and RJCT for {form}"
+            );
             let position = self.requests[*number].payments[*index];
             let payment = &self.payments[position];
             let has_no_room =

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use delmora_types::Transfer;
+use delmora_types::{Slot, Transfer};
 
 use super::claims::{Claimant, ClaimedAmount, Id, Sequence};
 
@@ -26,9 +26,13 @@ impl ClaimOutcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PaymentOutcome {
     Paid(ClaimedAmount),
-    LimitExceeded,
-    /// It is cancelled, has expired or is used by a marker.
-    Rejected,
+    /// It was cancelled, or was over the cap, in `slot`.
+    Rejected {
+        slot: Slot,
+        is_over_limit: bool,
+    },
+    /// It has expired, or is used by another marker.
+    Unusable,
     Open,
 }
 

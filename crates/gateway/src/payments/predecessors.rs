@@ -45,10 +45,13 @@ fn convert_lookup(lookup: &Lookup) -> PaymentOutcome {
         Lookup::Finalized { transfer, .. } => {
             PaymentOutcome::Paid((&get_amount(&transfer.as_ref().to_body())).into())
         }
-        Lookup::OtherUse { .. } | Lookup::Cancelled { .. } | Lookup::Expired { is_final: true } => {
-            PaymentOutcome::Rejected
+        Lookup::Cancelled { finality } | Lookup::LimitExceeded { finality } => {
+            PaymentOutcome::Rejected {
+                slot: finality.slot,
+                is_over_limit: matches!(lookup, Lookup::LimitExceeded { .. }),
+            }
         }
-        Lookup::LimitExceeded { .. } => PaymentOutcome::LimitExceeded,
+        Lookup::OtherUse { .. } | Lookup::Expired { is_final: true } => PaymentOutcome::Unusable,
         _ => PaymentOutcome::Open,
     }
 }
