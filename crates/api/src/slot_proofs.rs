@@ -6,14 +6,14 @@ use std::time::Duration;
 use delmora_types::{
     Assertion, ChainProof, ExecutionProof, FinalizedBlock, Slot, SlotCommitment, SlotProof,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::attestations::gather_signatures;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::proof_cache::{ProofEntry, SharedProof};
-use crate::proofs::{CHECKPOINT_POLL_INTERVAL, is_signed_by_current_set, load_proof};
+use crate::proofs::{is_signed_by_current_set, load_proof};
 use crate::state::State;
 
 /// How long a request waits for execution votes or a checkpoint, which follow a block within a
@@ -82,6 +82,7 @@ async fn wait_for_execution_proof(
     timeout: Option<Duration>,
 ) -> Result<ExecutionProof, ApiError> {
     let deadline = timeout.map(|timeout| Instant::now() + timeout);
+    let mut changes = None;
     let proof = loop {
         let certificate = entry.certificate.get();
         if let Some(certificate) = certificate
@@ -102,7 +103,8 @@ async fn wait_for_execution_proof(
         }
         tokio::select! {
             _ = entry.certificate.wait(), if certificate.is_none() => {}
-            () = sleep(CHECKPOINT_POLL_INTERVAL) => {}
+            () = state.proof_watch.wait_for_change(&mut changes) => {}
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {}
         }
     };
     let mut steps = Vec::new();

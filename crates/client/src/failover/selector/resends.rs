@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::{FailureKind, Selector};
 use crate::failover::message::{EndpointIndex, Time};
 use crate::failover::timing::{
-    DEFERRED_RESEND_DELAY, PAUSE_RESEND_DELAY, REPEATED_PAUSE_RESEND_DELAY,
+    DEFERRED_RESEND_DELAY, FIRST_DEFERRED_RESEND_DELAY, PAUSE_RESEND_DELAY,
+    REPEATED_PAUSE_RESEND_DELAY,
 };
 
 /// With fewer open bytes, a resend adds little load.
@@ -22,10 +23,10 @@ impl Selector {
         kind: FailureKind,
         open_bytes: usize,
     ) -> Duration {
+        let is_damped = !self.route.is_failed && now < self.resend_backoff.ends_at;
         if self.route.is_failed || open_bytes < MIN_DEFERRED_BYTES {
-            return Duration::ZERO;
+            return REPEATED_PAUSE_RESEND_DELAY * is_damped.into();
         }
-        let is_damped = now < self.resend_backoff.ends_at;
         let is_working = match kind {
             FailureKind::Unresponsive if is_damped => return REPEATED_PAUSE_RESEND_DELAY,
             FailureKind::Unresponsive if open_bytes >= MIN_PAUSE_BYTES => {
@@ -40,7 +41,11 @@ impl Selector {
                     && (is_damped || self.is_chain_late(now))
             }
         };
-        DEFERRED_RESEND_DELAY * is_working.into()
+        let delay = match is_damped || self.is_chain_late(now) {
+            true => DEFERRED_RESEND_DELAY,
+            false => FIRST_DEFERRED_RESEND_DELAY,
+        };
+        delay * is_working.into()
     }
 
     /// Returns whether `holder` has not failed, and the active validator is late too. A resend then gains
