@@ -4,9 +4,9 @@
 - **Cause.** All returns competed for one number, and each waited for the outcome of the one before it.
 - **Fix.** A claim states its amount, so a return passes open ones while the limit covers them all. The returns of one gateway take consecutive numbers in one round. The gateway keeps its recent winners, and reads ahead for others'.
 - **Tests.** `many_partial_returns_take_few_blocks` counts blocks. `test_many_partial_returns_of_one_payment_are_paid_within_the_timeout` was an expected failure with 20 returns in 2 s, and now has 200 in the default 20 s.
-- **Cost.** A dated claim of a return has 80 more bytes. Each return reads all earlier claims of its payment, so the work of `n` returns grows with `n²`.
+- **Cost.** A dated claim of a return has 80 more bytes. If the limit does not cover all known claims, each return reads those before it, so the work of `n` returns grows with `n²`.
 
-Returns with an `OrgnlUETR` and an `OrgnlTxId`, one run each, on a dev build whose devnet had three cores:
+Returns with an `OrgnlUETR` and an `OrgnlTxId`, one run each, on a dev build whose devnet had three cores, before [KB949](kb948-faults-of-the-ordered-claims.md) made it linear for returns that fit:
 
 | Returns | Sent as | Seconds until all were `ACSC` |
 |---|---|---|

@@ -1,17 +1,19 @@
 """The forms of one payment whose ids differ are paid once, and distinct payments are each paid."""
 
 import itertools
+import random
 import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any
 
 import pytest
 
 from iso_messages import build_pacs028, generate_uetr, post_message
 from known_bugs import KnownBugError, assert_result
-from network import Network, run_delmora, send_request, start_network, wait_until
+from network import Network, fetch_body, run_delmora, send_request, start_network, wait_until
 from plain_messages import get_date, wrap_text, write_message, write_return, write_transfer
 
 PAID = "ACSC"
@@ -320,6 +322,95 @@ def test_a_status_request_does_not_reject_a_cancelled_form_of_a_paid_payment(net
     assert "cancelled" in run_delmora("transfer", "cancel", *network.options, "--ledger-ids", "--id", uetr)
     request = wrap_text("OrgnlUETR", uetr) + wrap_text("OrgnlTxRef/IntrBkSttlmDt", get_date(-2))
     assert post_message(bank.urls[0], build_pacs028(request)) == ["PDNG NARR"]
+
+
+def test_an_alias_does_not_hide_a_later_payment_under_its_id(bank: Bank) -> None:
+    names = [f"STALE{number}" for number in range(50)]
+    for has_uetr in (True, False):
+        transfers = [write_transfer(generate_uetr() if has_uetr else None, name) for name in names]
+        assert post_message(bank.urls[0], write_message(*transfers)) == [PAID] * 50
+    messages = [
+        write_message(*(write_transfer(generate_uetr() if has_uetr else None, name, amount="2") for name in names))
+        for has_uetr in (False, True)
+    ]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(post_message, bank.urls[:1] * 2, messages))
+    assert sorted(bank.list_new_amounts()) == [100] * 50 + [200] * 50
+
+
+@pytest.mark.parametrize("changes", [{"amount": "7.00"}, {"name": "Other"}], ids=["amount", "name"])
+def test_other_content_under_the_first_forms_id_is_no_sibling(bank: Bank, changes: dict[str, Any]) -> None:
+    name = generate_uetr()[:8]
+    assert bank.send_each(write_transfer(None, name)) == [PAID]
+    message = write_message(write_transfer(generate_uetr(), name), write_transfer(None, name, **changes))
+    assert post_message(bank.urls[0], message) == [PAID, "RJCT AM05"]
+    assert bank.list_new_amounts() == [100]
+
+
+def test_a_dated_payment_before_its_range_is_not_submitted(network: Network) -> None:
+    url = network.add_gateway(0, dated_ids_from=get_date(-1)).url
+    report = send_request(f"{url}/payments", write_message(write_transfer(generate_uetr(), "T", date=get_date(3))))[1]
+    assert b">PDNG<" in report and b"not valid yet" in report
+
+
+@pytest.mark.parametrize("amount", ["50", "80"])
+def test_a_reused_return_id_does_not_count_for_the_other_payment(bank: Bank, amount: str) -> None:
+    first, second = (wrap_text("OrgnlTxId", f"{name}{amount}") for name in ("FIRST", "SECOND"))
+    returns = [write_return(None, f"REUSED{amount}", "80", "80", first)]
+    returns += [write_return(None, f"{name}{amount}", amount, amount, second) for name in ("REUSED", "NEW", "THIRD")]
+    assert bank.send_each(*returns) == [PAID, "RJCT AM05", PAID, "RJCT AM05"]
+
+
+def test_a_return_has_one_resend_for_the_uetr_that_it_lacks(bank: Bank) -> None:
+    ids = wrap_text("OrgnlTxId", "BOUND")
+    assert bank.send_each(write_return(None, None, "9", "9", ids)) == [PAID]
+    returns = [write_return(generate_uetr(), None, "9", "9", ids) for _ in range(5)]
+    assert post_message(bank.urls[0], write_message(*returns)) == [PAID] * 5
+    assert bank.list_new_amounts() == [900] * 5
+
+
+def test_an_invalid_resend_of_a_paid_return_is_never_rejected(bank: Bank) -> None:
+    uetr, ids = generate_uetr(), wrap_text("OrgnlTxId", "INVALID")
+    first, resend = (write_return(original, "INVALID1", "6", "10", ids) for original in (None, uetr))
+    invalid = resend.replace("<InstgAgt>", "<ChrgBr>slev</ChrgBr><InstgAgt>")
+    second = write_return(uetr, "INVALID2", "6", "10", ids)
+    assert bank.send_each(first, invalid, second) == [PAID, "PDNG NARR", "RJCT AM05"]
+    group = wrap_text("OrgnlGrpInf", wrap_text("OrgnlMsgId", "1") + wrap_text("OrgnlMsgNmId", "pacs.004.001.10"))
+    request = group + wrap_text("OrgnlTxId", "INVALID1") + wrap_text("OrgnlUETR", uetr)
+    request += wrap_text("OrgnlTxRef/IntrBkSttlmDt", get_date())
+    assert post_message(bank.urls[0], build_pacs028(request)) == ["PDNG NARR"]
+    assert post_message(bank.urls[0], write_message(resend)) == [PAID]
+    assert bank.list_new_amounts() == [600]
+
+
+def test_an_invalid_resend_of_a_corrected_payment_is_not_rejected(bank: Bank) -> None:
+    forms = [write_transfer(uetr, "AFTER") for uetr in (generate_uetr(), generate_uetr(), None)]
+    assert bank.send_each(forms[0], path="/cancellations") == ["RJCT DS02"]
+    assert bank.send_each(forms[1], forms[2].replace("SLEV", "slev"), forms[2]) == [PAID, "PDNG NARR", PAID]
+    assert bank.list_new_amounts() == [100]
+
+
+def test_a_batch_with_both_forms_of_a_recognized_return_keeps_their_statuses(bank: Bank) -> None:
+    forms = [write_return(uetr, "BOTH", "9", "9", wrap_text("OrgnlTxId", "BOTH")) for uetr in (None, generate_uetr())]
+    assert bank.send_each(*forms) == post_message(bank.urls[0], write_message(*forms)) == [PAID] * 2
+    assert bank.list_new_amounts() == [900]
+
+
+def test_the_largest_message_of_partial_returns_is_paid(network: Network) -> None:
+    url, uetr = network.add_gateway(0, payment_timeout_ms="80000").url, generate_uetr()
+    ids = wrap_text("OrgnlTxId", "T")
+    returns = [write_return(uetr, f"R{number}", "1", "10000", ids) for number in range(10_000)]
+    assert fetch_body(f"{url}/payments", write_message(*returns)).count(b"<TxSts>ACSC") == 10_000
+
+
+def test_resends_of_partial_returns_take_no_quota(tmp_path_factory: pytest.TempPathFactory) -> None:
+    with start_network(tmp_path_factory.mktemp("devnet"), "--permanent-id-quota", "200") as network:
+        url, uetr = network.gateways[0].url, generate_uetr()
+        returns = [write_return(uetr, f"R{number}", "1", "50") for number in range(50)]
+        for seed in range(6):
+            random.Random(seed).shuffle(returns)
+            assert post_message(url, write_message(*returns)) == [PAID] * 50
+        assert post_message(url, write_message(write_transfer(generate_uetr()))) == [PAID]
 
 
 def test_two_spellings_that_each_win_one_claim_are_paid_once(tmp_path_factory: pytest.TempPathFactory) -> None:

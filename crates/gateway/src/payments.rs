@@ -50,6 +50,7 @@ pub(crate) mod open_claims;
 mod plan;
 mod predecessors;
 mod recent;
+mod return_summary;
 
 /// A payment waits at least this long for its date's marker and for a current directory, whatever its `timeout_ms`.
 const MIN_AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -255,6 +256,10 @@ impl OpenMessage {
         for (index, reason) in plan.rejections {
             self.set_status(index, Status::Rejected(reason));
         }
+        for index in plan.early_indexes {
+            let cause = "its dated id is not valid yet: it is more than an eighth of deduplication_window_ms ahead; send it again then";
+            self.set_status(index, report_pending(cause));
+        }
         let cancel_all = async |cancellations: Vec<Cancellation>| {
             // The client's cancellation is a large future, which most messages do not need.
             if !cancellations.is_empty() {
@@ -400,8 +405,14 @@ impl Gateway {
                 }
             };
             let candidate = self.build_candidate(directory, (message, index), id, result);
+            let window_ms =
+                (directory.configuration.get_parameters()).get_deduplication_window_ms();
+            // Its id cannot be used or cancelled yet, so a later form would wait in vain for its claims.
+            let is_early = (self.build_key(id).get_time_ms())
+                .is_some_and(|time_ms| time_ms > get_unix_time_ms() + window_ms / 8);
             match candidate.claims.is_empty() {
                 true => plan.add_action(index, self.build_key(id), candidate.action),
+                false if is_early => plan.early_indexes.push(index),
                 false => plan.candidates.push(candidate),
             }
         }
@@ -455,6 +466,7 @@ impl Gateway {
             + plan.cancellations.len()
             + plan.rejections.len()
             + plan.candidates.len()
+            + plan.early_indexes.len()
             + plan.resends.len();
         let open = Arc::new(OpenMessage {
             gateway: self,

@@ -9,23 +9,30 @@
 //! each on the condition that it wins the earlier ones. If it loses one, it withdraws the later ones, and
 //! continues with one sequence after another.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use delmora_iso20022::{Amount, Message, MessageKind, Reason, ReasonCode, Status};
 use delmora_types::{Hash, Slot, TransferBody};
 use uuid::Uuid;
 
 use super::claims::{
-    Claim, ClaimContext, ClaimMarker, Claimant, ClaimedAmount, Id, Sequence, Subject, get_time_ms,
-    list_claims,
+    Claim, ClaimContext, ClaimMarker, Claimant, ClaimedAmount, Form, Id, Sequence, Subject,
+    get_time_ms, list_claims,
 };
 use super::comparison::Comparison;
 use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
+use super::return_summary::ReturnSummary;
 use crate::statuses::{describe_limit_exceeded, report_pending};
 
 /// After more distinct payments than this, one of which is paid, a transaction leaves its sequence without a claim.
 /// That bounds the rounds of many payments that differ only in their UETRs. A form without one matches the paid one.
 const MAX_DISTINCT_COUNT: usize = 3;
+
+/// The form in the alias of a transaction that has not had the status of the paid id.
+const UNCONFIRMED_FORM: Form = [[1; 6]; 2];
+
+/// The index of each transaction of a message, by its id and each of its sequences.
+pub(super) type Siblings = HashMap<(Id, Sequence), usize>;
 
 /// How a transaction compares with a paid predecessor.
 pub(super) struct ComparedPayment {
@@ -45,8 +52,8 @@ pub(super) struct Candidate {
     pub claims: Vec<Claim>,
     /// For a return, what all returns of its payment may add up to.
     pub return_limit: Option<Amount>,
-    /// [`Message::hash_values`], once it is requested.
-    pub values_hash: Option<Hash>,
+    /// Whether its message violates the schema, so that its values may be misread.
+    pub has_uncertain_values: bool,
     pub compared_payments: Vec<ComparedPayment>,
 }
 
@@ -81,8 +88,10 @@ pub(super) struct Requests {
     pub waits: Vec<(usize, Id)>,
     /// The position of each candidate that is to be compared with the payment of an id.
     pub comparisons: Vec<(usize, Id)>,
-    /// The positions of the candidates that need their `values_hash`.
-    pub values_hashes: Vec<usize>,
+    /// The indexes of the transactions whose values are to be hashed.
+    pub values_hashes: BTreeSet<usize>,
+    /// The summaries that this round has computed, by their sequences.
+    return_summaries: HashMap<Vec<Sequence>, ReturnSummary>,
 }
 
 /// Why an evaluation ends before its last claim.
@@ -110,8 +119,7 @@ pub(super) struct Evaluation<'a> {
     candidate: &'a Candidate,
     position: usize,
     view: &'a LedgerView,
-    /// The ids of the message's transactions that have claims.
-    sibling_ids: &'a HashSet<Id>,
+    siblings: &'a Siblings,
     requests: &'a mut Requests,
     /// The first reason not to pay it. It still passes its other claims, one of which may show a paid form.
     rejection: Option<Reason>,
@@ -119,6 +127,8 @@ pub(super) struct Evaluation<'a> {
     paid_id: Option<Id>,
     /// Whether it has passed a transaction of its message that it would otherwise take for its first form.
     has_passed_sibling: bool,
+    /// The equal payments whose bindings it has lost.
+    bound_ids: Vec<Id>,
     /// The other returns of its payment that precede it in a sequence.
     earlier_returns: Vec<(Sequence, Claimant)>,
 }
@@ -156,7 +166,8 @@ impl Candidate {
             action,
             claims: list_claims(message, index, context),
             return_limit,
-            values_hash: None,
+            has_uncertain_values: (message.rejection.as_ref())
+                .is_some_and(|reason| reason.code == ReasonCode::InvalidFormat),
             compared_payments: Vec::new(),
         }
     }
@@ -165,7 +176,7 @@ impl Candidate {
     pub fn evaluate_claims(
         &self,
         position: usize,
-        (view, sibling_ids): (&LedgerView, &HashSet<Id>),
+        (view, siblings): (&LedgerView, &Siblings),
         requests: &mut Requests,
     ) -> Option<Decision> {
         if let Some(PaymentOutcome::Paid(_)) = view.get_payment(&self.id) {
@@ -176,7 +187,8 @@ impl Candidate {
             candidate: self,
             position,
             view,
-            sibling_ids,
+            siblings,
+            bound_ids: Vec::new(),
             requests,
             rejection: None,
             paid_id: None,
@@ -184,8 +196,10 @@ impl Candidate {
             earlier_returns: Vec::new(),
         };
         let won_count = evaluation.request_conditional_markers();
-        let result =
-            (self.claims[won_count..].iter()).try_for_each(|claim| evaluation.pass_sequence(claim));
+        let result = (evaluation.pass_covered_returns(won_count)).and_then(|passed_count| {
+            (self.claims[passed_count..].iter())
+                .try_for_each(|claim| evaluation.pass_sequence(claim))
+        });
         let decision = match result.and_then(|()| evaluation.settle_alias()) {
             Ok(()) => Decision::UseId(evaluation.rejection),
             Err(Interruption::Decided(decision)) => decision,
@@ -252,26 +266,84 @@ impl<'a> Evaluation<'a> {
         won_count
     }
 
+    /// Passes all sequences of a return from `won_count` on, if its limit covers all their claims. Returns the
+    /// number of claims that are then passed.
+    fn pass_covered_returns(&mut self, won_count: usize) -> Result<usize, Interruption> {
+        let Candidate {
+            claims,
+            return_limit,
+            ..
+        } = self.candidate;
+        let count = claims.partition_point(|claim| claim.subject == Subject::Return);
+        let Some(limit) = return_limit.as_ref().filter(|_| won_count < count) else {
+            return Ok(won_count);
+        };
+        let sequences = Vec::from_iter(claims[..count].iter().map(|claim| claim.sequence));
+        let summary = (self.requests.return_summaries.entry(sequences))
+            .or_insert_with_key(|sequences| ReturnSummary::new(self.view, sequences));
+        if !summary.has_room_for(&claims[0].own, limit.into()) {
+            return Ok(won_count);
+        }
+        let find_unknown = |claim: &'a Claim| {
+            Some((
+                claim,
+                summary.find_unknown_number(claim.sequence, claim.own.id)?,
+            ))
+        };
+        let Some((claim, (number, is_movable))) =
+            claims[won_count..count].iter().find_map(find_unknown)
+        else {
+            return Ok(count);
+        };
+        let claimant = Claimant {
+            condition: None,
+            ..claim.own
+        };
+        self.request_marker(claim.sequence, number, claimant, is_movable);
+        Err(Interruption::Blocked)
+    }
+
+    fn get_values_hash(&mut self, index: usize) -> Result<Hash, Interruption> {
+        (self.view.values_hashes.get(&index).copied()).ok_or_else(|| {
+            (self.requests.values_hashes).extend([index, self.candidate.index]);
+            Interruption::Blocked
+        })
+    }
+
+    /// Returns whether another transaction of its message has `id`, with this claim and these values.
+    fn is_sibling(&mut self, claim: &Claim, id: Id) -> Result<bool, Interruption> {
+        let Some(index) = self.siblings.get(&(id, claim.sequence)) else {
+            return Ok(false);
+        };
+        Ok(self.get_values_hash(*index)? == self.get_values_hash(self.candidate.index)?)
+    }
+
     /// Returns whether `winner` is another payment than that of `claim`. No message resends its own transaction.
-    fn is_distinct(&mut self, claim: &Claim, winner: &Claimant) -> bool {
+    fn is_distinct(&mut self, claim: &Claim, winner: &Claimant) -> Result<bool, Interruption> {
         if claim.is_distinct_from(winner) {
-            return true;
+            return Ok(true);
         }
         let is_sibling = claim.subject == Subject::Reference
             && !claim.has_same_id(winner)
-            && self.sibling_ids.contains(&winner.id);
+            && self.is_sibling(claim, winner.id)?;
         self.has_passed_sibling |= is_sibling;
-        is_sibling
+        Ok(is_sibling)
     }
 
-    /// Submits the alias that names `id`. Returns the id that the winning one names.
-    fn claim_alias(&mut self, id: Id) -> Result<Id, Interruption> {
-        let sequence = Sequence::for_alias(self.candidate.id);
+    /// Submits the alias that names `id`, and returns the winning one.
+    fn claim_alias(&mut self, id: Id, form: Form) -> Result<Claimant, Interruption> {
+        let (sequence, own) = (
+            Sequence::for_alias(self.candidate.id),
+            Claimant {
+                form,
+                ..Claimant::from_id(id)
+            },
+        );
         match self.view.get_claim(&sequence, 0) {
-            Some(ClaimOutcome::Won(winner)) => Ok(winner.id),
-            Some(_) => Ok(id),
+            Some(ClaimOutcome::Won(winner)) => Ok(winner),
+            Some(_) => Ok(own),
             None => {
-                self.request_marker(sequence, 0, Claimant::from_id(id), false);
+                self.request_marker(sequence, 0, own, false);
                 Err(Interruption::Blocked)
             }
         }
@@ -282,12 +354,12 @@ impl<'a> Evaluation<'a> {
     fn settle_alias(&mut self) -> Result<(), Interruption> {
         let own_id = self.candidate.id;
         if let Some(paid_id) = self.paid_id {
-            return self.claim_alias(paid_id).map(drop);
+            return self.claim_alias(paid_id, UNCONFIRMED_FORM).map(drop);
         }
         if !self.has_passed_sibling {
             return Ok(());
         }
-        let paid_id = self.claim_alias(own_id)?;
+        let paid_id = self.claim_alias(own_id, Form::default())?.id;
         if paid_id == own_id {
             return Ok(());
         }
@@ -323,10 +395,13 @@ impl<'a> Evaluation<'a> {
         let is_own = |outcome: &ClaimOutcome| matches!(outcome, ClaimOutcome::Won(winner) if claim.is_won_by(winner, None));
         loop {
             if claim.subject == Subject::Reference && number == 1 && sequence == claim.sequence {
-                let Some(values_hash) = self.candidate.values_hash else {
-                    self.requests.values_hashes.push(self.position);
-                    return Err(Interruption::Blocked);
-                };
+                if self.candidate.has_uncertain_values {
+                    let cause = "this message is invalid under its schema, and an earlier transaction has this reference, so it may be paid; correct it";
+                    return Err(Interruption::Decided(Decision::Uncompared(report_pending(
+                        cause,
+                    ))));
+                }
+                let values_hash = self.get_values_hash(self.candidate.index)?;
                 (sequence, number) = (sequence.derive_narrow(values_hash), 0);
                 outcomes = self.view.get_claims(&sequence);
                 distinct_ids.clear();
@@ -349,7 +424,7 @@ impl<'a> Evaluation<'a> {
                 Some(ClaimOutcome::Expired) => break,
                 Some(outcome) if is_own(&outcome) => break,
                 Some(ClaimOutcome::Won(winner)) if winner.id != claim.own.id => {
-                    if self.is_distinct(claim, &winner) {
+                    if self.is_distinct(claim, &winner)? {
                         // A sibling does not count, since a resend of this form may pass it.
                         distinct_ids.extend(claim.is_distinct_from(&winner).then_some(winner.id));
                     } else if claim.subject == Subject::Return && !claim.has_same_id(&winner) {
@@ -368,23 +443,26 @@ impl<'a> Evaluation<'a> {
         }
     }
 
+    fn is_withdrawn(&self, sequence: Sequence, winner: &Claimant) -> bool {
+        (sequence.derive_withdrawal(winner)).is_some_and(|withdrawal| {
+            matches!(
+                self.view.get_claim(&withdrawal, 0),
+                Some(ClaimOutcome::Won(_))
+            )
+        })
+    }
+
     fn find_predecessor(&self, sequence: Sequence, winner: &Claimant) -> Predecessor {
         let id = match self.view.get_payment(&winner.id) {
             None => return Predecessor::Open(winner.id, false),
             Some(PaymentOutcome::Paid(_)) => winner.id,
             Some(_) => self.view.get_alias(winner.id).unwrap_or(winner.id),
         };
-        let is_withdrawn = || {
-            (sequence.derive_withdrawal(winner)).is_some_and(|withdrawal| {
-                matches!(
-                    self.view.get_claim(&withdrawal, 0),
-                    Some(ClaimOutcome::Won(_))
-                )
-            })
-        };
         match self.view.get_payment(&id) {
             Some(PaymentOutcome::Paid(amount)) => Predecessor::Paid(id, amount),
-            None | Some(PaymentOutcome::Open) if is_withdrawn() => Predecessor::Withdrawn,
+            None | Some(PaymentOutcome::Open) if self.is_withdrawn(sequence, winner) => {
+                Predecessor::Withdrawn
+            }
             outcome @ (None | Some(PaymentOutcome::Open)) => {
                 Predecessor::Open(id, outcome.is_some())
             }
@@ -465,6 +543,9 @@ impl<'a> Evaluation<'a> {
             }
             Predecessor::Paid(id, _) => id,
         };
+        if self.bound_ids.contains(&id) {
+            return Ok(());
+        }
         let paid = self.get_compared_payment(id)?;
         if let Some(PaymentOutcome::Rejected { slot, .. }) = self.view.get_payment(&claim.own.id)
             && slot < paid.slot
@@ -473,17 +554,24 @@ impl<'a> Evaluation<'a> {
             return Err(Interruption::Decided(Decision::UseId(None)));
         }
         let decision = match (&paid.comparison, &paid.status) {
-            (Comparison::Equal, _) if self.sibling_ids.contains(&id) => {
-                let text = "another transaction of this message has the same id, and is paid";
-                self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
-                self.paid_id = Some(id);
-                return Ok(());
-            }
             (Comparison::Equal, status) => {
-                if claim.subject == Subject::Reference
-                    && !self.win_bindings(claim, Claimant { id, ..winner })?
-                    || self.claim_alias(id)? == claim.own.id && !claim.has_same_id(&winner)
-                {
+                if !self.win_bindings(claim, Claimant { id, ..winner })? {
+                    self.bound_ids.push(id);
+                    return Ok(());
+                }
+                let is_sibling = self.is_sibling(claim, id)?;
+                let form = if is_sibling {
+                    UNCONFIRMED_FORM
+                } else {
+                    Form::default()
+                };
+                let alias = self.claim_alias(id, form)?;
+                if alias.id == claim.own.id && !claim.has_same_id(&winner) {
+                    return Ok(());
+                }
+                if is_sibling && alias.form == UNCONFIRMED_FORM {
+                    let text = "another transaction of this message has the same id, and is paid";
+                    self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
                     return Ok(());
                 }
                 let status = status.clone();
@@ -505,8 +593,20 @@ impl<'a> Evaluation<'a> {
                 self.paid_id = Some(id);
                 return Ok(());
             }
+            // An unused id with an alias can still pay other content, which may be this.
+            (Comparison::Different, _)
+                if self.view.get_payment(&winner.id) == Some(PaymentOutcome::Open)
+                    && !self.is_withdrawn(sequence, &winner) =>
+            {
+                self.request_lookup(sequence, &winner, winner.id);
+                return Err(Interruption::Blocked);
+            }
             (Comparison::Different, _) => return Ok(()),
         };
+        if let Decision::Uncompared(_) = decision {
+            // Nobody then waits for its claims, or takes a cancellation of its id for a rejection.
+            self.claim_alias(id, UNCONFIRMED_FORM)?;
+        }
         Err(Interruption::Decided(decision))
     }
 
@@ -534,7 +634,7 @@ impl<'a> Evaluation<'a> {
             let sequence = claim.sequence.derive_binding(&paid);
             match self.view.get_claim(&sequence, 0) {
                 Some(ClaimOutcome::Won(winner)) if winner.id == claim.own.id => break,
-                Some(ClaimOutcome::Won(winner)) if self.is_distinct(claim, &winner) => {
+                Some(ClaimOutcome::Won(winner)) if self.is_distinct(claim, &winner)? => {
                     return Ok(false);
                 }
                 Some(ClaimOutcome::Won(winner)) if winner.form != paid.form => {
@@ -587,6 +687,11 @@ impl<'a> Evaluation<'a> {
                 {
                     _ = amounts.insert(winner.id, winner.amount)
                 }
+                // The id has paid other content than that of this claim.
+                Predecessor::Paid(id, amount)
+                    if amount != winner.amount
+                        || (self.view.originals.get(&id))
+                            .is_some_and(|original| sequence.names_other_original(original)) => {}
                 Predecessor::Paid(id, amount) => _ = amounts.insert(id, amount),
                 Predecessor::Open(id, is_looked_up) => {
                     open_returns.push((index, id, index >= first_index || !is_looked_up))

@@ -374,9 +374,8 @@ impl Model {
                 return self.events.push(Event::StartRound(number));
             }
         };
-        for position in &requests.values_hashes {
-            let candidate = &mut request.rounds.candidates[*position];
-            candidate.values_hash = Some(request.message.hash_values(candidate.index));
+        for index in &requests.values_hashes {
+            (request.rounds.view.values_hashes).insert(*index, request.message.hash_values(*index));
         }
         if !requests.values_hashes.is_empty() {
             return self.events.push(Event::StartRound(number));
@@ -710,6 +709,47 @@ fn crashes_pay_nothing_twice() {
         has_cancellations: true,
         has_caps: true,
     });
+}
+
+/// A later payment reuses each reference, whose id may be paid or have an alias. Its forms share batches with resends.
+#[test]
+fn reused_references_pay_nothing_twice() {
+    for seed in 0..SEED_COUNT {
+        let mut model = Model::new(seed, Faults::default());
+        model.payments = Vec::from_iter((1..3).map(|uetr| Payment {
+            is_return: false,
+            reference: 1,
+            uetr,
+            uetr_rate: 0.5,
+            has_transaction_id: true,
+            can_change_date: false,
+            amount_minor: uetr as u64,
+            original_amount_minor: 0,
+            is_over_cap: false,
+        }));
+        for _ in 0..2 {
+            model.add_request(0, vec![0], false);
+            model.run_events(0);
+        }
+        for gateway in 0..GATEWAY_COUNT {
+            model.add_request(gateway, vec![1], false);
+        }
+        model.run_events(0);
+        let forms = [(0, 1.0), (1, 0.0)].map(|(index, uetr_rate)| {
+            let payment = Payment {
+                uetr_rate,
+                ..model.payments[index].clone()
+            };
+            payment.write_form(&mut model.generator)
+        });
+        model.send_forms(0, (vec![0, 1], forms.into()), false);
+        model.run_events(0);
+        let paid_counts = model.count_payments();
+        assert!(
+            paid_counts.iter().all(|count| *count <= 1),
+            "seed {seed}: {paid_counts:?}"
+        );
+    }
 }
 
 /// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::candidate::{Candidate, Decision, MarkerRequest, Requests};
+use super::candidate::{Candidate, Decision, MarkerRequest, Requests, Siblings};
 use super::claims::{ClaimMarker, Id};
 use super::ledger_view::LedgerView;
 
@@ -15,7 +15,7 @@ const MAX_READ_AHEAD_COUNT: usize = 1_024;
 pub(super) struct ClaimRounds {
     pub candidates: Vec<Candidate>,
     pub view: LedgerView,
-    sibling_ids: HashSet<Id>,
+    siblings: Siblings,
 }
 
 /// Either step makes progress.
@@ -27,8 +27,15 @@ pub(super) enum Round {
 
 impl ClaimRounds {
     pub fn new(candidates: Vec<Candidate>) -> Self {
+        let mut siblings = Siblings::new();
+        for candidate in candidates.iter().filter(|_| candidates.len() > 1) {
+            siblings.extend(
+                (candidate.claims.iter())
+                    .map(|claim| ((candidate.id, claim.sequence), candidate.index)),
+            );
+        }
         Self {
-            sibling_ids: candidates.iter().map(|candidate| candidate.id).collect(),
+            siblings,
             candidates,
             view: LedgerView::default(),
         }
@@ -36,7 +43,7 @@ impl ClaimRounds {
 
     /// A decided candidate does not wait for the requests of others, whose predecessor it can be.
     pub fn plan_round(&mut self) -> Round {
-        let (mut requests, context) = (Requests::default(), (&self.view, &self.sibling_ids));
+        let (mut requests, context) = (Requests::default(), (&self.view, &self.siblings));
         let decisions = Vec::from_iter((self.candidates.iter().enumerate()).map(
             |(position, candidate)| candidate.evaluate_claims(position, context, &mut requests),
         ));
@@ -65,6 +72,8 @@ impl ClaimRounds {
     ) {
         // For each sequence of movable claims: the first requested number, the next free one, and the skipped count.
         let mut cursors = HashMap::new();
+        // A resend needs no further number if another transaction has skipped its claim.
+        let mut skipped_claims = HashSet::new();
         for request in std::mem::take(&mut requests.markers) {
             let MarkerRequest {
                 position,
@@ -73,6 +82,9 @@ impl ClaimRounds {
             } = request;
             if !is_movable {
                 submit_marker(position, marker);
+                continue;
+            }
+            if skipped_claims.contains(&(marker.sequence, marker.claimant.id)) {
                 continue;
             }
             let (_, next_number, skipped_count) =
@@ -85,9 +97,11 @@ impl ClaimRounds {
                     .get_claim(&marker.sequence, marker.number)
                     .is_none()
                 {
-                    if submit_marker(position, marker) == marker.claimant.id {
+                    let payment_id = submit_marker(position, marker);
+                    if payment_id == marker.claimant.id {
                         break;
                     }
+                    skipped_claims.insert((marker.sequence, payment_id));
                     *skipped_count += 1;
                 }
             }

@@ -177,6 +177,11 @@ impl Sequence {
         }
     }
 
+    /// Returns whether a return of the payment `original`, by [`hash_original`], is foreign to this sequence.
+    pub fn names_other_original(&self, original: &Hash) -> bool {
+        self.time_ms.is_some() && self.name != *original
+    }
+
     fn derive_sequence(self, domain: &str, parts: &[&[u8]]) -> Self {
         let name = Hash::compute_in_domain(domain, parts);
         Self { name, ..self }
@@ -350,6 +355,32 @@ pub(super) struct ClaimContext {
     pub creditor_member: Option<MemberId>,
 }
 
+/// Returns the name of the payment that return `index` gives back to `creditor_member`, by its `OrgnlTxId`. Only a
+/// UETR names one payment for ever. A `TxId` recurs, and an `EndToEndId` names none.
+pub(super) fn hash_original(
+    message: &Message,
+    index: usize,
+    creditor_member: Option<MemberId>,
+) -> Option<Hash> {
+    let identifiers = message.get_identifiers(index);
+    let transaction_id = identifiers.transaction_id?;
+    let (date, amount) = message.find_original_terms(index);
+    let terms = [
+        creditor_member.map(|member| member.to_string()),
+        date.map(|date| date.to_string()),
+        amount.map(|amount| format!("{} {}", amount.amount_minor, amount.currency)),
+    ];
+    let [member, date, amount] = terms.each_ref().map(Option::as_deref);
+    Some(hash_parts(&[
+        Some("return of"),
+        member,
+        Some(transaction_id),
+        identifiers.end_to_end_id,
+        date,
+        amount,
+    ]))
+}
+
 /// Returns the claims that transaction `index` of a pacs.008 or pacs.004 must win before its id is used, in
 /// the order that all transactions share.
 pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext) -> Vec<Claim> {
@@ -363,10 +394,6 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
         accounts: [debtor_account, creditor_account],
     } = message.get_identifiers(index);
     let date_ms = convert_date(transaction.settlement_date.unwrap_or_else(get_today));
-    // A dated id cannot be used before its range, so the next form would wait in vain.
-    if context.is_dated && date_ms > clock.now_ms + clock.window_ms / 8 {
-        return Vec::new();
-    }
     let mut claims = Vec::new();
     let mut add_claims = |subject, name, form, times: Option<Vec<u64>>| {
         let times = times.map_or(vec![None], |times| times.into_iter().map(Some).collect());
@@ -394,23 +421,7 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
             let name = hash_parts(&[Some("return"), uetr]);
             add_claims(Subject::Return, name, build_form([own_id, None]), None);
         }
-        // Only a UETR names one payment for ever. A `TxId` recurs, and an `EndToEndId` names none.
-        if transaction_id.is_some() {
-            let (date, amount) = message.find_original_terms(index);
-            let terms = [
-                context.creditor_member.map(|member| member.to_string()),
-                date.map(|date| date.to_string()),
-                amount.map(|amount| format!("{} {}", amount.amount_minor, amount.currency)),
-            ];
-            let [member, date, amount] = terms.each_ref().map(Option::as_deref);
-            let name = hash_parts(&[
-                Some("return of"),
-                member,
-                transaction_id,
-                end_to_end_id,
-                date,
-                amount,
-            ]);
+        if let Some(name) = hash_original(message, index, context.creditor_member) {
             let times = Some(clock.list_epoch_times());
             add_claims(Subject::Return, name, build_form([own_id, uetr]), times);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use delmora_types::{Slot, Transfer};
+use delmora_types::{Hash, Slot, Transfer};
 
 use super::claims::{Claimant, ClaimedAmount, Id, Sequence};
 
@@ -40,6 +40,10 @@ pub(super) enum PaymentOutcome {
 pub(super) struct LedgerView {
     claims: HashMap<Sequence, Vec<Option<ClaimOutcome>>>,
     payments: HashMap<Id, PaymentOutcome>,
+    /// The [original](super::claims::hash_original) that each paid return states.
+    pub originals: HashMap<Id, Hash>,
+    /// `Message::hash_values` by the index of a transaction, once it is requested.
+    pub values_hashes: HashMap<usize, Hash>,
     /// The number of proved outcomes.
     pub outcome_count: usize,
 }

@@ -28,6 +28,8 @@ pub(crate) struct Plan {
     pub(super) cancellations: Vec<Cancellation>,
     /// The transactions without an id, which no gateway signs.
     pub(super) rejections: Vec<(usize, Reason)>,
+    /// The transactions whose claims cannot be submitted yet.
+    pub(super) early_indexes: Vec<usize>,
     /// The transactions that are paid or cancelled after their claims.
     pub(super) candidates: Vec<Candidate>,
     /// The transactions that an earlier request decides.

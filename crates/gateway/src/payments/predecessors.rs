@@ -1,6 +1,6 @@
 //! Submits the [claims](super::claims) of a message, and looks up their predecessors, round by round.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use delmora_client::Lookup;
 use delmora_types::clock::get_unix_time_ms;
@@ -9,8 +9,8 @@ use uuid::Uuid;
 
 use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
 use super::claim_rounds::{ClaimRounds, Round};
-use super::claims::{Claimant, Id, Sequence};
-use super::ledger_view::{ClaimOutcome, PaymentOutcome};
+use super::claims::{Claimant, Id, Sequence, Subject, hash_original};
+use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
 use super::open_claims::is_refusal;
 use super::plan::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
 use crate::details::get_amount;
@@ -58,13 +58,14 @@ fn convert_lookup(lookup: &Lookup) -> PaymentOutcome {
 
 impl OpenMessage {
     /// Supplies the hashes that claims need. Most messages need none, and are not parsed again.
-    async fn hash_values(&self, candidates: &mut [Candidate], positions: &[usize]) {
+    async fn hash_values(&self, view: &mut LedgerView, indexes: BTreeSet<usize>) {
         let message = (self.source.parse_message().await).expect("it was parsed before");
         run_work(self.source.is_large(), || {
-            for position in positions {
-                let candidate = &mut candidates[*position];
-                candidate.values_hash = Some(message.hash_values(candidate.index));
-            }
+            (view.values_hashes).extend(
+                indexes
+                    .into_iter()
+                    .map(|index| (index, message.hash_values(index))),
+            )
         })
     }
 
@@ -79,9 +80,17 @@ impl OpenMessage {
         );
         let compared_ids: HashSet<Id> = requests.comparisons.iter().map(|(_, id)| *id).collect();
         let (mut payments, mut outcomes) = (HashMap::new(), Vec::new());
+        let mut paid_returns = Vec::new();
+        let has_returns = rounds
+            .candidates
+            .iter()
+            .any(|candidate| candidate.claims[0].subject == Subject::Return);
         let visit_lookup = |index: usize, lookup| {
             let id = ids[index];
             outcomes.push((id, convert_lookup(&lookup)));
+            if let (Lookup::Finalized { transfer, finality }, true) = (&lookup, has_returns) {
+                paid_returns.push((0, transfer.clone(), (**finality).clone()));
+            }
             match lookup {
                 Lookup::Finalized { transfer, finality } if compared_ids.contains(&id) => {
                     payments.insert(id, (transfer, *finality));
@@ -111,6 +120,17 @@ impl OpenMessage {
                 rounds.view.record_claim(*sequence, *number, outcome);
             }
         }
+        let originals = gateway.map_details(&paid_returns, |_, body, paid| {
+            Some((
+                body.id,
+                hash_original(&paid.ok()?, 0, Some(body.creditor_member))?,
+            ))
+        });
+        let Ok(originals) = originals.await else {
+            return false;
+        };
+        drop(paid_returns);
+        (rounds.view.originals).extend(originals.into_iter().flatten());
         for (id, outcome) in outcomes {
             rounds.view.record_payment(id, outcome);
         }
@@ -275,8 +295,7 @@ impl OpenMessage {
             match run_work(is_large, || open.rounds.plan_round()) {
                 Round::Decided(decided) => return Some(self.build_decided_plan(decided, deadline)),
                 Round::Blocked(requests) if !requests.values_hashes.is_empty() => {
-                    Box::pin(self.hash_values(&mut open.rounds.candidates, &requests.values_hashes))
-                        .await
+                    Box::pin(self.hash_values(&mut open.rounds.view, requests.values_hashes)).await
                 }
                 Round::Blocked(requests) => {
                     if !self.run_round(open, requests, deadline).await {
