@@ -351,7 +351,12 @@ impl PermanentLogStore {
         mut records: &[&PermanentRecord],
     ) -> Result<()> {
         while !records.is_empty() {
-            let run = self.take_file_records(records.iter().copied());
+            let mut run = self.take_file_records(records.iter().copied());
+            // In a file of its own, a small remainder would be written again by the next flush.
+            let remainder = &records[run.len()..];
+            if remainder.iter().copied().map(measure_record).sum::<u64>() < self.min_file_bytes {
+                run.extend(remainder);
+            }
             let previous_file = self.contents.lock().linked_files.front().copied();
             let previous_records = self.read_small_file(previous_file);
             let file_records = Vec::from_iter(previous_records.iter().chain(run.iter().copied()));
@@ -390,21 +395,52 @@ mod tests {
     use super::*;
     use crate::MemoryFileSystem;
 
+    fn read_updates(slot: Slot) -> Result<Vec<IndexUpdate>> {
+        let key = TransferKey {
+            debtor_member: MemberId(0),
+            id: [slot.0 as u8; 16],
+        };
+        let entry = IndexEntry {
+            slot,
+            fingerprint: [1; 16],
+            retain_until_ms: IndexEntry::PERMANENT,
+        };
+        Ok(vec![IndexUpdate { key, entry }])
+    }
+
+    /// KB536.
+    #[test]
+    fn a_large_flush_leaves_no_small_file_for_the_next_one_to_rewrite() {
+        let create_record =
+            |log, slot| PermanentRecord::new(log, slot, &read_updates(slot).unwrap());
+        let mut log = PermanentLog::EMPTY;
+        let min_file_bytes = 4 * measure_record(&create_record(log, Slot(1)).unwrap());
+        let root = MemoryFileSystem::new(1).get_root();
+        let store = PermanentLogStore::open(&root, log, min_file_bytes).unwrap();
+        for slot in (1..=20).map(Slot) {
+            let record = create_record(log, slot).unwrap();
+            log = record.compute_log();
+            store.append_record(record, log);
+        }
+        store.flush_records(Slot(10)).unwrap();
+        let first_names = store.directory.list_files().unwrap();
+        store.flush_records(Slot(20)).unwrap();
+        assert!(
+            store
+                .directory
+                .list_files()
+                .unwrap()
+                .starts_with(&first_names)
+        );
+        assert_eq!(
+            store.read_records(20).unwrap().last().unwrap().slot,
+            Slot(20)
+        );
+    }
+
     /// KB607.
     #[test]
     fn a_rebuild_step_with_the_slots_from_before_a_state_sync_discards_no_file() {
-        let read_updates = |slot: Slot| {
-            let key = TransferKey {
-                debtor_member: MemberId(0),
-                id: [slot.0 as u8; 16],
-            };
-            let entry = IndexEntry {
-                slot,
-                fingerprint: [1; 16],
-                retain_until_ms: IndexEntry::PERMANENT,
-            };
-            Ok(vec![IndexUpdate { key, entry }])
-        };
         let root = MemoryFileSystem::new(1).get_root();
         let store = PermanentLogStore::open(&root, PermanentLog::EMPTY, 1 << 20).unwrap();
         let mut log = PermanentLog::EMPTY;
