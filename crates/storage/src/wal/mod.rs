@@ -19,6 +19,8 @@ use crate::{Directory, File, OpenMode, Result};
 
 /// Free files beyond this count are removed.
 const MAX_FREE_FILE_COUNT: usize = 8;
+/// A file grows in this many steps, so that most syncs change no metadata before its reuse either.
+const GROWTH_STEP_COUNT: u64 = 16;
 /// Capacity of the append buffer that is kept after a burst.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
@@ -149,8 +151,18 @@ impl Wal {
             .len()
             .next_multiple_of(self.directory.get_block_bytes());
         let end_offset = segment.end_offset + padded_bytes as u64;
-        file.length = file.length.max(end_offset);
-        open_file.write_at(segment.end_offset, &self.buffer)?;
+        let record_bytes = self.buffer.len();
+        if end_offset > file.length {
+            let step_bytes = (self.options.segment_bytes / GROWTH_STEP_COUNT).next_power_of_two();
+            file.length = match end_offset < self.options.segment_bytes {
+                true => end_offset.next_multiple_of(step_bytes),
+                false => end_offset,
+            };
+            (self.buffer).resize((file.length - segment.end_offset) as usize, 0);
+        }
+        let result = open_file.write_at(segment.end_offset, &self.buffer);
+        self.buffer.truncate(record_bytes);
+        result?;
         open_file.sync_data()?;
 
         segment.end_index = self.record_count;

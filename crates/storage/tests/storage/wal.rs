@@ -389,3 +389,24 @@ fn real_directory_recovers_records_and_refuses_an_unknown_version() {
         Err(WalError::UnsupportedFile { .. })
     ));
 }
+
+/// KB536: the fsync of a write that extends its file also has to write metadata.
+#[test]
+fn few_syncs_extend_a_new_file_and_its_padding_is_no_damage() {
+    let disk = MemoryFileSystem::new(1);
+    let (mut wal, _) = Wal::open(disk.get_root(), WalOptions::default(), |_, _| {}).unwrap();
+    let mut lengths = Vec::from_iter((0..200).map(|slot| {
+        wal.append(slot, &[7; 4_000]).unwrap();
+        wal.sync().unwrap();
+        let name = &disk.get_root().list_files().unwrap()[0];
+        let file = disk.get_root().open_file(name, OpenMode::Read).unwrap();
+        file.read_length().unwrap()
+    }));
+    lengths.dedup();
+    assert_eq!(lengths, [1, 2, 3, 4].map(|count| count * (256 << 10)));
+    disk.lose_power();
+    let mut slots = Vec::new();
+    let visit_record = |slot, _: &[u8]| slots.push(slot);
+    let (_, recovery) = Wal::open(disk.get_root(), WalOptions::default(), visit_record).unwrap();
+    assert!(!recovery.is_damaged && slots.into_iter().eq(0..200));
+}
