@@ -13,7 +13,6 @@ use rustls::AlertDescription;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use x509_parser::certificate::Validity;
@@ -114,11 +113,11 @@ impl Credentials {
         })
     }
 
-    pub async fn connect_stream(
+    pub async fn connect_stream<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         host: &str,
-        stream: TcpStream,
-    ) -> Result<TlsStream<TcpStream>, RequestError> {
+        stream: S,
+    ) -> Result<TlsStream<S>, RequestError> {
         let name = ServerName::try_from(host.to_owned()).map_err(RequestError::from_transport)?;
         self.connector
             .connect(name, stream)
@@ -169,7 +168,7 @@ fn build_file_error(path: &Path, error: impl std::fmt::Display) -> Error {
 pub(crate) struct DiagnosedStream<S> {
     pub stream: S,
     pub failure: Arc<OnceLock<RequestError>>,
-    /// The number of completed reads.
+    /// The number of bytes that were read.
     pub read_count: Arc<AtomicU64>,
 }
 
@@ -194,9 +193,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for DiagnosedStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let filled_bytes = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let byte_count = (buffer.filled().len() - filled_bytes) as u64;
         match &result {
-            Poll::Ready(Ok(())) => _ = self.read_count.fetch_add(1, Ordering::Relaxed),
+            Poll::Ready(Ok(())) => _ = self.read_count.fetch_add(byte_count, Ordering::Relaxed),
             Poll::Ready(Err(error)) => _ = self.failure.get_or_init(|| diagnose_error(error)),
             Poll::Pending => {}
         }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use delmora_types::api::TransferStatus;
-use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
+use delmora_types::{AbsenceCertificate, AbsenceClaim};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep_until};
 
 use super::answer::Answer;
 use crate::error::ApiError;
@@ -12,6 +13,7 @@ use crate::isolation::client::MAX_WAITING_EXPIRY_COUNT;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
+use crate::shared_absences::attest_absences;
 use crate::state::State;
 
 /// The memory of one signature with its signer.
@@ -46,27 +48,34 @@ pub(super) fn limit_waiting_expiries(
 }
 
 /// Replaces the answer at each index by `expired` with the certificate of its claim, or else makes it retryable.
+///
+/// From `wait_until` on, an impairment of this validator ends the wait. Otherwise the peers answer within
+/// a round trip, so a request with a short timeout gets its proofs too.
 pub(super) async fn attach_absences(
     state: &State,
     caller: &Caller,
     answers: &mut [Answer],
     claims: &[(usize, AbsenceClaim)],
+    wait_until: Option<Instant>,
 ) -> Result<(), ApiError> {
     let mut outcome = Ok(());
     for part in claims.chunks(AbsenceClaim::MAX_COUNT) {
         let (indices, claims): (Vec<_>, Vec<_>) = part.iter().copied().unzip();
         if outcome.is_ok() {
-            outcome = certify_absences(state, caller, claims)
-                .await
-                .map(|certificates| {
-                    for ((index, claim), certificate) in part.iter().zip(certificates) {
-                        answers[*index] = Answer::from_absence(
-                            claim.key,
-                            claim.expires_at_ms == AbsenceClaim::WHOLE_ID,
-                        );
-                        answers[*index].result.absence = Some(certificate);
-                    }
-                });
+            let result = tokio::select! {
+                biased;
+                result = certify_absences(state, caller, claims) => result,
+                Some(error) = wait_for_impairment(state, wait_until) => Err(error),
+            };
+            outcome = result.map(|certificates| {
+                for ((index, claim), certificate) in part.iter().zip(certificates) {
+                    answers[*index] = Answer::from_absence(
+                        claim.key,
+                        claim.expires_at_ms == AbsenceClaim::WHOLE_ID,
+                    );
+                    answers[*index].result.absence = Some(certificate);
+                }
+            });
         }
         if let Err(error) = &outcome {
             indices
@@ -75,6 +84,15 @@ pub(super) async fn attach_absences(
         }
     }
     outcome
+}
+
+/// Returns an error once `wait_until` has passed and the validator is impaired, as each one is in a halt.
+async fn wait_for_impairment(state: &State, wait_until: Option<Instant>) -> Option<ApiError> {
+    sleep_until(wait_until?).await;
+    let mut impairment = state.impairment.subscribe();
+    impairment.wait_for(Option::is_some).await.ok()?;
+    let detail = "this validator is impaired, and no absence was attested within timeout_ms";
+    Some(ApiError::service_unavailable(detail))
 }
 
 /// Adds the certificate of its claim to the answer at each index, which has the receipt of a later use.
@@ -131,16 +149,23 @@ async fn certify_absences(
         ),
     };
     let (attester, connection) = (state.get_attester()?.clone(), caller.connection.clone());
+    let shared_absences = state.shared_absences.clone();
     let process = move |requests: Vec<(Vec<AbsenceClaim>, _)>| {
         let (attester, connection) = (attester.clone(), connection.clone());
+        let shared_absences = shared_absences.clone();
         async move {
-            let _permit = connection.jobs.acquire_permit(class).await?;
             let claims = Vec::from_iter(requests.iter().flat_map(|request| request.0.clone()));
-            let signatures = attester.request_attestations(Assertion::Absences(claims.clone()));
-            let signatures = signatures.await.map_err(|_| {
-                ApiError::service_unavailable("fewer validators than a quorum attested the absence")
-            })?;
-            let mut certificates = AbsenceCertificate::build_all(&claims, &signatures).into_iter();
+            let sharing = shared_absences.certify_claims(attester.clone(), &claims);
+            // The claims keep their position in the queue for a permit, so another client cannot deny them.
+            let certificates = tokio::select! {
+                biased;
+                permit = connection.jobs.acquire_permit(class) => {
+                    let _permit = permit?;
+                    attest_absences(&*attester, claims.clone()).await?
+                }
+                Some(certificates) = sharing, if matches!(class, WorkClass::Attestation) => certificates,
+            };
+            let mut certificates = certificates.into_iter();
             let take_part =
                 |(claims, _): &(Vec<_>, _)| certificates.by_ref().take(claims.len()).collect();
             Ok(requests.iter().map(take_part).collect())

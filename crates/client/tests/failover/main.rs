@@ -1,11 +1,13 @@
 //! The failover state machine on a virtual clock.
 
 mod comparison;
+mod faulty_home;
 mod flow_states;
 mod lag;
 mod network;
 mod overload;
 mod resends;
+mod shared_validators;
 mod silence;
 mod slow_links;
 mod warm_up;
