@@ -9,6 +9,8 @@ use super::{Item, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, MessageKind};
 
 /// A participant has at most two due actions.
 const MAX_RECORD_COUNT: usize = 2;
+/// A list reserves at most this many items before they are read, since its stated length may be false.
+const MAX_RESERVED_COUNT: usize = 128;
 /// The fields around a batch, a record or a list.
 const FIELD_BYTES: usize = 1 << 10;
 /// A proposal with the signatures of the most validators, and the coins of 15,000 views.
@@ -58,14 +60,19 @@ impl MessageKind {
 fn read_list<R: Read, T>(
     reader: &mut R,
     max_count: usize,
-    read_item: fn(&mut R) -> io::Result<T>,
+    read_item: impl Fn(&mut R) -> io::Result<T>,
 ) -> io::Result<Vec<T>> {
     let count = u32::deserialize_reader(reader)? as usize;
     if count > max_count {
         let message = format!("a list of {count} items exceeds the limit of {max_count}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    (0..count).map(|_| read_item(reader)).collect()
+    // `collect` would not know the length, and would move each item through its error adapter.
+    let mut items = Vec::with_capacity(count.min(MAX_RESERVED_COUNT));
+    for _ in 0..count {
+        items.push(read_item(reader)?);
+    }
+    Ok(items)
 }
 
 pub(super) fn read_items<R: Read>(reader: &mut R) -> io::Result<Vec<Item>> {
