@@ -2,13 +2,18 @@
 //! only queued, and each reply to such a request lengthens the queues. See `journal/request-window.md`.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use delmora_types::Hash;
 
 const MAX_SIZE: usize = 256;
 const MIN_SIZE: usize = 4;
-/// Faulty relays can cause duplicates, so a smaller size applies only with other evidence of queues.
-const MIN_UNQUEUED_SIZE: usize = 16;
+/// Up to this size, a request goes to one peer besides the source while batches are queued.
+const MAX_CONGESTED_SIZE: usize = 16;
+/// Faulty relays can cause duplicates. So without other evidence of queues, the window holds a block of
+/// batches of this size, within these limits.
+const TYPICAL_BATCH_BYTES: usize = 32_000;
+const MIN_UNQUEUED_SIZES: RangeInclusive<usize> = MAX_CONGESTED_SIZE..=64;
 /// A copy that arrives later after its request is not recognized as a duplicate.
 const RECORD_LIFETIME_MS: u64 = 8_000;
 /// Further requests are not recorded until earlier records expire.
@@ -48,16 +53,18 @@ impl Default for RequestWindow {
 
 impl RequestWindow {
     /// Returns the number of batches whose requests may be unanswered.
-    pub fn get_size(&self, is_queued: bool) -> usize {
+    pub fn get_size(&self, is_queued: bool, max_block_bytes: usize) -> usize {
+        let min_size = (max_block_bytes / TYPICAL_BATCH_BYTES)
+            .clamp(*MIN_UNQUEUED_SIZES.start(), *MIN_UNQUEUED_SIZES.end());
         match is_queued {
             true => self.size,
-            false => self.size.max(MIN_UNQUEUED_SIZE),
+            false => self.size.max(min_size),
         }
     }
 
     /// Returns whether a second reply with a batch would only delay the other batches.
     pub fn is_congested(&self, is_queued: bool) -> bool {
-        is_queued && self.size <= MIN_UNQUEUED_SIZE
+        is_queued && self.size <= MAX_CONGESTED_SIZE
     }
 
     pub fn record_request(&mut self, digest: Hash, now_ms: u64) {
@@ -112,7 +119,7 @@ mod tests {
             for arrival in arrivals {
                 window.record_arrival(&digest, *arrival);
             }
-            assert_eq!(window.get_size(true), expected_size);
+            assert_eq!(window.get_size(true, 0), expected_size);
         }
     }
 
@@ -120,14 +127,14 @@ mod tests {
     fn duplicates_leave_a_minimum_that_useful_replies_raise() {
         let mut window = RequestWindow::default();
         for (indexes, arrival, expected_sizes) in [
-            (0..100, Push, [MIN_SIZE, MIN_UNQUEUED_SIZE]),
+            (0..100, Push, [MIN_SIZE, 20]),
             (100..120, FirstReply, [MIN_SIZE + 20; 2]),
         ] {
             for digest in indexes.map(compute_digest) {
                 window.record_request(digest, 0);
                 window.record_arrival(&digest, arrival);
             }
-            let sizes = [true, false].map(|is_queued| window.get_size(is_queued));
+            let sizes = [true, false].map(|is_queued| window.get_size(is_queued, 640_000));
             assert_eq!(sizes, expected_sizes);
         }
     }

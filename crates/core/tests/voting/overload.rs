@@ -52,11 +52,11 @@ fn l8_a_validator_whose_execution_is_late_sends_its_banks_away_unless_peers_lag_
     }
 }
 
-/// Delivers a proposal of 48 batches that `voter` lacks, and returns their offers.
+/// Delivers a proposal of 96 batches that `voter` lacks, and returns their offers.
 fn propose_missing_batches(voter: &mut Harness) -> Vec<BatchOffer> {
     let leader = get_leader(0);
     voter.stalled_jobs = Some(Vec::new());
-    let offers = Vec::from_iter((0..48).map(|index| build_offer(leader, SLOT, index)));
+    let offers = Vec::from_iter((0..96).map(|index| build_offer(leader, SLOT, index)));
     let digests = offers.iter().map(|offer| offer.batch.get_digest());
     let anchor = NETWORK.genesis.get_network_id();
     let block = Manifest::new(SLOT, leader, START_MS, anchor, digests.collect()).unwrap();
@@ -71,7 +71,7 @@ fn count_requests(voter: &Harness) -> u64 {
 /// KB441, KB682.
 #[test]
 fn r4_batches_that_relays_supply_after_their_requests_shrink_the_window() {
-    for (busy_percent, pushed_count, expected_count) in [(50, 0, 48), (50, 8, 16), (100, 8, 4)] {
+    for (busy_percent, pushed_count, expected_count) in [(50, 0, 96), (50, 8, 62), (100, 8, 4)] {
         let (mut voter, leader) = (Harness::start_voter(), get_leader(0));
         let heartbeat = Liveness::Heartbeat(Heartbeat {
             interval_ms: 1_000,
@@ -81,15 +81,15 @@ fn r4_batches_that_relays_supply_after_their_requests_shrink_the_window() {
         voter.run_replica(Some(Input::LoadMeasured(busy_percent)));
         let offers = propose_missing_batches(&mut voter);
         voter.advance_clock(20);
-        assert_eq!(count_requests(&voter), 48);
+        assert_eq!(count_requests(&voter), 96);
         for offer in offers.into_iter().take(pushed_count) {
             voter.deliver_message(leader, Message::BatchOffer(offer));
         }
-        while count_requests(&voter) == 48 {
+        while count_requests(&voter) == 96 {
             voter.advance_clock(10);
         }
         voter.advance_clock(20);
-        assert_eq!(count_requests(&voter) - 48, expected_count);
+        assert_eq!(count_requests(&voter) - 96, expected_count);
     }
 }
 
@@ -113,5 +113,5 @@ fn r4_no_request_goes_to_a_peer_that_does_not_hear_this_validator() {
     assert_eq!(count_requests(&voter), 0);
     deliver_reports(&mut voter, false);
     voter.advance_clock(300);
-    assert!(count_requests(&voter) >= 48);
+    assert!(count_requests(&voter) >= 96);
 }

@@ -229,7 +229,9 @@ fn take_due_requests(
     let open_count = (fetches.range(near_items.clone()))
         .filter(|(_, fetch)| fetch.expiry_ms > now_ms)
         .count();
-    let mut free_count = (store.fetcher.window.get_size(is_queued)).saturating_sub(open_count);
+    let block_bytes = context.get_parameters().max_block_bytes;
+    let mut free_count =
+        (store.fetcher.window.get_size(is_queued, block_bytes)).saturating_sub(open_count);
     let mut due = Vec::from_iter(
         (fetches.range_mut(near_items.clone())).filter(|(_, fetch)| fetch.due_ms <= now_ms),
     );
