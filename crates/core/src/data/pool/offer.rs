@@ -37,3 +37,14 @@ pub(in crate::data) struct Proposable<'a> {
     /// See [`Offer::is_excess`].
     pub is_excess: bool,
 }
+
+impl Offer {
+    pub fn to_proposable<'a>(&'a self, batch: &'a Batch, repeats: &'a [BodyId]) -> Proposable<'a> {
+        Proposable {
+            envelope: &self.envelope,
+            batch,
+            repeats,
+            is_excess: self.is_excess,
+        }
+    }
+}
