@@ -70,6 +70,11 @@ impl FailureDetector {
             .get_slow_sync_ms(self.heartbeats.get_fastest_sync_ms().unwrap_or(0))
     }
 
+    /// D7: returns the typical duration of an fsync that neither this validator nor a watched peer undercuts.
+    pub fn get_common_sync_ms(&self) -> u64 {
+        (self.heartbeats.get_fastest_sync_ms().unwrap_or(0)).min(self.disk.get_typical_ms())
+    }
+
     pub fn record_sync(&mut self, context: &Context, requested_ms: u64) {
         let duration_ms = context.now.monotonic_ms - requested_ms;
         (self.disk).record_sync(requested_ms, duration_ms, self.get_slow_sync_ms(context));

@@ -8,6 +8,7 @@ use delmora_types::{CertifiedBlock, ChainState, CommitCertificate, FinalizedBloc
 use super::Replica;
 use crate::agreement::Instance;
 use crate::chain::iter_slots;
+use crate::pipeline::MAX_ACTIVE_SLOTS;
 use crate::recovery::fetch_certificates;
 use crate::routing::Router;
 use crate::{Action, Event, Message, Record, Stage, StopReason, VerifiedState};
@@ -122,6 +123,8 @@ impl Replica {
             });
             // Quotas no longer apply to what the next slot's proposals need.
             self.outbox.dirty_slots.insert(slot.next());
+            // That slot's block now renews the credit, if it is certified.
+            self.outbox.dirty_slots.insert(slot + MAX_ACTIVE_SLOTS);
             // The block may have made their leaders suspects (L6).
             let imminent = self
                 .instances

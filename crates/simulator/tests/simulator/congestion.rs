@@ -61,3 +61,12 @@ fn a_slow_validator_in_every_quorum_lowers_the_credit() {
     check_event_limits(&report, &limits);
     assert_eq!(report.overall.unfinished_count, 0, "{report}");
 }
+
+/// KB14. The credit of six blocks lets these disks carry 58% of the capacity.
+#[test]
+fn the_credit_covers_the_latency_of_slow_disks() {
+    let report = run_scenario(
+        "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed 2",
+    );
+    assert!(report.goodput_share > 0.66, "{report}");
+}

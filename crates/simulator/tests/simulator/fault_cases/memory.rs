@@ -1,7 +1,7 @@
 //! A backlog or a flood does not grow the core's state.
 
 use delmora_core::{Event, Footprint};
-use delmora_simulator::MessageClass::{Data, Health};
+use delmora_simulator::MessageClass::{Data, Health, Proposal};
 use delmora_simulator::{
     Crash, Fault, LinkEffect, Misbehavior, Scenario, Selector, Simulation, Verdict,
 };
@@ -116,6 +116,22 @@ fn compare_flood_peaks(minute_count: usize, central_leaders: bool) -> Verdict {
             "the flood did not reach {event:?}"
         );
     }
+    simulation.require_full_recovery()
+}
+
+/// KB920. The simulator's invariant bounds the pools. Later slots are certified, and wait for the stalled one.
+#[test]
+fn a_stalled_slot_does_not_let_origins_fill_a_window_of_blocks() -> Verdict {
+    let mut scenario = create_overloaded_scenario();
+    scenario.parameters.window = 64;
+    let mut simulation = start_network(scenario, 3_000)?;
+    let (all, slot) = (simulation.get_all(), simulation.get_tip().0 + 8);
+    let selector = Selector {
+        slots: slot..=slot,
+        ..Selector::new(&[Proposal])
+    };
+    simulation.run_with_fault(drop_selected(all, all, selector), 60_000)?;
+    assert_eq!(simulation.get_tip().0, slot - 1);
     simulation.require_full_recovery()
 }
 
