@@ -17,7 +17,9 @@ use crate::follower_queue::FollowerQueue;
 use crate::isolation::charged::StateGuard;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
+use crate::proof_watch::ProofWatch;
 use crate::record_throttle::RecordThrottle;
+use crate::shared_absences::SharedAbsences;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingRuns;
 use crate::transfers::skipped_repeats::SkippedRepeats;
@@ -36,6 +38,8 @@ pub(crate) struct State {
     pub chain: Arc<Chain>,
     pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
+    pub proof_watch: Arc<ProofWatch>,
+    pub shared_absences: Arc<SharedAbsences>,
     pub skipped_repeats: SkippedRepeats,
     pub pending: Arc<PendingRuns>,
     /// `None` without a [`crate::Submitter`].
