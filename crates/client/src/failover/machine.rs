@@ -594,10 +594,11 @@ impl Failover {
     fn leave_working_route(&mut self, endpoint: EndpointIndex) {
         let timeout = self.selector.get_stall_timeout()
             + (self.timing).get_queueing_delay(self.backlog.window.open_bytes);
-        // The wait in a halt is not that validator's, and resends would prolong the backlog.
+        // The wait in a halt is not that validator's, and a large bank's resends would prolong the backlog.
         let now = self.outbox.now;
-        let min_resend_at =
-            (now + MAX_STALL_TIMEOUT) * self.selector.is_chain_backlogged(now).into();
+        let is_backlogged =
+            self.selector.is_chain_backlogged(now) && self.backlog.window.is_backlogged(now);
+        let min_resend_at = (now + MAX_STALL_TIMEOUT) * is_backlogged.into();
         self.selector.start_route(now, endpoint);
         self.drain_route(|waiting_since| min_resend_at.max(waiting_since + timeout));
     }
