@@ -13,3 +13,24 @@
 | `healthy --validators 16 --duration 20 --signing bundle` | p99, ms | 535, 531, 531 | 534, 535, 535 |
 | `single-halt --validators 8` | Backlog cleared, s | 8.5, 11.3, 9.2 | 10.6, 7.8, 8.8 |
 | | p99 until all are at the tip, s | 6.1, 6.4, 5.9 | 7.8, 6.8, 7.1 |
+
+## The main job after release 0.5.0
+
+`delmora bench healthy` with 100 validators on 32 cores without AVX-512, alternately. [The disk](main-job-disk.md) sets the p99 of 60 s, so its spread hides any small cost.
+
+| | Figure | 0.5.0 | `56bb3781` |
+|---|---|---|---|
+| `--signing bundle --duration 60` | p99, ms | 3,911, 1,536, 3,176 | 1,843, 4,580, 4,586 |
+| | p99 of each 5 s in the first 15 s | 598 to 643 | 592 to 628 |
+| | Cores | 21.5, 21.1, 20.8 | 20.7, 20.9, 20.9 |
+| `--signing single --duration 20` | Finalized a second | 8,583 | 7,567 |
+
+The fixes of overload followed, on a contended host. † marks a run whose virtual CPUs waited 215 to 371 s for it; the others waited 11 to 64 s.
+
+| | Figure | 0.5.0 | `acf525c6` |
+|---|---|---|---|
+| `--signing single --duration 20` | Finalized a second | 6,674†, 8,814, 7,822 | 10,556, 8,848, 8,771† |
+| `--signing bundle --duration 60` | p99, ms | 6,358, 4,751 | inf†, 12,803† |
+| | Finalized a second | 13,650, 14,193 | 11,103†, 13,274† |
+
+**A regression with bundles is not excluded.** The first run of `acf525c6` had a p99 of 585 to 613 for 30 s. Then a write took 36 to 82 ms for 15 s, longer than in any run of 0.5.0, and transfers were still unfinished at the end, with most cores idle. That was not traced.
