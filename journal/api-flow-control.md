@@ -121,7 +121,7 @@ Four validators with one core each, 100 banks at 30,000 bundled transfers a seco
 | 10 | 1.0; 0.4 | 148,491; 57,339 | 1.1; 5.7 | 287,262; 2,171,901 |
 | 3 | 0.8; 0.5 | 156,570; 61,505 | 1.8; 7.3 | 44,312; 499,328 |
 
-Nice 3 may cut the resubmissions, but the noise exceeds its effect on goodput and latency, so 10 stays. It needs a quiet machine.
+Nice 3 may cut the resubmissions, but the noise exceeds its effect on goodput and latency. It was [adopted later](shared-validators.md), for the probes.
 A run at 400,000 a second, whose validators got a third of a core, fell to 47,240. Its audit timed out reading blocks from a validator that was still 3.5 million transfers short of the load, and reported that as P4.
 That validator's I/O thread had got 18 ms a second. The timeout was not traced further.
 

@@ -109,3 +109,6 @@ The rows are calculated, and the sums are from the log. The smaller windows stil
 
 Three further cuts were considered and not built. Two downloads of old blocks instead of four would save 130 MiB, and half the flushed memtables 215. The API's recent blocks usually share 122 MiB with the pool, but not after a range sync.
 Together they leave 4,625 MiB, so the target needs a smaller pool or fewer clients, whose cost in throughput is unknown.
+
+One budget for clients and pending transfers would save 488 MiB more, and leave 4,137. It was not built either, since it still misses the target, and a halt would then take the memory of connections and responses.
+A smaller budget for clients has no room: in a halt on 100 machines, a validator with 1,800 small banks used up to 684 of its 977 MiB, before [their open requests were bounded](bugs/kb682-shared-validators.md).

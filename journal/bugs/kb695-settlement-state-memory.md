@@ -19,3 +19,14 @@ Under the tester's load, validators take 572 to 661 MiB, after a catch-up too. S
 **What stays.** The other budgets already add up to 1,016 MiB, so the logged sum exceeds 1 GiB in a larger network than the default one: 1.7 GiB at 20,000 members with an agent.
 Taking the states' allowance from the clients' budget would leave the clients nothing. `budgets_for_20_000_members_with_settlement_add_up_to_less_than_one_gibibyte` is expected to fail.
 The row is an allowance at usual amounts, computed at the start. Each archive commit still writes the whole state.
+
+**The remainder, by calculation only.** At 20,000 members the allowance is 703 MiB, and the other budgets leave 5. Nothing below was built, since even all of it misses the target:
+
+| Cut | Logged sum, MiB | What it needs |
+|---|---|---|
+| None | 1,719 | |
+| One copy of the closed cycles instead of eight | 1,283 | Streaming encoders for the archive, the statements and a state sync, and a new member that copies no column |
+| That, and no settlement totals in the 24 recent states | 1,195 | Persistent columns, which a full block copies anyway |
+| That, and half of the clients' budget | 1,067 | 1,280 connections instead of 2,560 |
+
+So 1 GiB at that size also needs a smaller default for the index's filters, which costs written bytes at 1.3 billion ids ([memory.md](../memory.md#budgets)).
