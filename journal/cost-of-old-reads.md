@@ -15,6 +15,7 @@ One validator of a development build on three shared cores, with 5 ms slots, fou
 A first version interpolated from the start of the open cycle, and repeated its estimate within a weekend: 11 reads.
 
 **Statements.** Each period of 16 s cost a file, about 1 ms and 90 kB, also without a transfer. After pages without transfers the validator now reads the member's head some periods ahead, and skips to it if its count is unchanged. The distance doubles with each success.
+With 10,000 members and 10,609 slots, the whole statement took 244, 217 and 272 ms before, and 63, 44 and 38 ms after, with 2 MB read instead of 13.
 
 **What still grows.** One state is decoded whole for one account, so that read is proportional to the members. The command loads and hashes the list of members. Both follow from stored formats.
 

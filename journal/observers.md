@@ -63,6 +63,8 @@ In memory: 748, 797 and 519 without, 844, 820 and 794 through observers, 790 thr
 
 ## Limits
 
+These held in release 0.5.0. [KB544](bugs/kb544-observer-and-its-source.md) has their fixes.
+
 - A source that keeps its stream 1.5 to 3 s behind is not left, so lookups of unused ids can be `indeterminate` meanwhile.
 - An observer reads from one source over one connection. A kernel's default receive buffer then carries about 45 MB/s at 70 ms (calculated), which is the chain's rate at the peak, so its source must be nearer.
 - A stream can hold a window of blocks before its next proof: 1 GB at the peak. Only sources of 0.4.0 or faulty ones make it do so.

@@ -7,3 +7,4 @@
 - **Open.** One that answers the probes and withholds the lookup still costs 12 s, once for each 100,000 ids. A timeout of a few times the first answer's latency was rejected: a faulty first validator would shorten it, and hide a payment that only a slow honest one proves (KB45).
   `a_lookup_of_unused_ids_is_not_held_by_one_of_f_plus_one_validators` is expected to fail.
 - **Also open.** The first lookup in a minute, and the start of a command, wait 2 s for a frozen validator's configuration. It may be the only one that proves that a set has ended (G7).
+  With the first of three validators delaying every response by 1.7 s, `delmora statement` took 4.1 s, and 5.3 s before these fixes (one run each), so it misses the target of 3 s.

@@ -31,6 +31,7 @@
 
 mod agreed_proof;
 mod attempts;
+mod bulk_connections;
 mod bulk_lookup;
 mod chain;
 mod client;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use crate::bulk_connections::BulkConnections;
 use crate::config::{describe_validator, list_observer_endpoints};
 use crate::connection::Connection;
 use crate::error::RequestError;
@@ -19,9 +20,6 @@ use crate::failover::{EndpointIndex, Failure, HOME};
 use crate::hedge_budget::HedgeBudget;
 use crate::tls::TlsClient;
 use crate::{ClientConfig, Endpoint, Error, ProofVerifier};
-
-/// A connection carries about 2 MB in a round trip, with Linux's default limit on send buffers.
-pub(crate) const BULK_CONNECTION_COUNT: usize = 6;
 
 /// A slot that is proved to be decided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,8 +40,7 @@ impl From<&Header> for Tip {
 
 pub(crate) struct Pool {
     pub connections: Vec<Connection>,
-    /// Further connections to each endpoint, for blocks. They connect on their first request.
-    bulk_connections: Vec<Vec<Arc<Connection>>>,
+    pub bulk_connections: Vec<BulkConnections>,
     /// The endpoints below this index are observers.
     pub observer_count: usize,
     /// Each endpoint's response time, once a stream has needed them.
@@ -112,11 +109,8 @@ impl Pool {
         let create_connection =
             |endpoint| Connection::new(endpoint, config.source_ip, tls.as_ref());
         let connections = endpoints.iter().map(create_connection);
-        let bulk_connections = endpoints.iter().map(|endpoint| {
-            (0..BULK_CONNECTION_COUNT)
-                .map(|_| create_connection(endpoint).map(Arc::new))
-                .collect()
-        });
+        let bulk_connections =
+            (endpoints.iter()).map(|endpoint| BulkConnections::new(|| create_connection(endpoint)));
         // A validator that is not known yet, or retired, is taken to share its region with no other.
         let configuration = verifier.get_configuration();
         let find_region = |validator| {
@@ -146,13 +140,6 @@ impl Pool {
     /// Returns how many validators must refuse a request: f + 1, or all that are listed.
     pub fn count_required_refusals(&self) -> usize {
         (self.verifier.get_configuration().get_max_faults() + 1).min(self.connections.len())
-    }
-
-    /// Returns the first of the bulk connections to `endpoint` that have the fewest users.
-    pub fn get_bulk_connection(&self, endpoint: EndpointIndex) -> Arc<Connection> {
-        let connections = self.bulk_connections[endpoint].iter();
-        let connection = connections.min_by_key(|connection| Arc::strong_count(connection));
-        connection.expect("an endpoint has some").clone()
     }
 
     pub fn list_regions(&self) -> Vec<String> {
@@ -247,7 +234,7 @@ impl Pool {
             RequestError::Http { .. } | RequestError::Overloaded(_) | RequestError::Idle(_)
         ) {
             self.connections[endpoint].close();
-            (self.bulk_connections[endpoint].iter()).for_each(|connection| connection.close());
+            self.bulk_connections[endpoint].close_connections();
         }
         self.move_reads(endpoint);
     }

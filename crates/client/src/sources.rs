@@ -154,9 +154,12 @@ impl Sources {
             let reply = loop {
                 let history = pool.verifier.get_history();
                 let max_bytes = history.get_message_limits().max_sync_bytes;
-                let connection = pool.get_bulk_connection(endpoint);
+                let (bulk, sent_at) = (&pool.bulk_connections[endpoint], Instant::now());
+                let connection = bulk.select_connection();
                 let result =
                     (connection.post_with_limit("/v1/sync", request.clone(), max_bytes)).await;
+                let byte_count = result.as_ref().map_or(0, Bytes::len);
+                bulk.record_download(&connection, byte_count, sent_at.elapsed());
                 // A later configuration can have a higher limit.
                 let number = history.get_latest().get_number();
                 match result {

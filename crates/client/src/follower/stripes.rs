@@ -12,9 +12,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::CheckedBlock;
+use crate::bulk_connections::BULK_CONNECTION_COUNT;
 use crate::error::RequestError;
 use crate::frame_stream::{Link, measure_round_trip};
-use crate::pool::BULK_CONNECTION_COUNT;
 use crate::slots::request_chain_proof;
 
 /// A connection with this many bytes in flight is near the limit of its send buffer. One that is slow
@@ -80,7 +80,8 @@ impl StripeMonitor {
         self.bytes_per_s = byte_count as f64 / wait.as_secs_f64();
         if self.round_trip.is_none() && self.round_trip_task.is_empty() {
             // On the response's connection, a request would queue behind the blocks.
-            let connection = self.link.pool.get_bulk_connection(self.link.endpoint);
+            let connection =
+                self.link.pool.bulk_connections[self.link.endpoint].select_connection();
             (self.round_trip_task).spawn(async move { measure_round_trip(&connection).await });
         }
     }
@@ -165,12 +166,16 @@ impl Stripes {
             && end_slot.is_none_or(|end| slot <= end)
         {
             let (link, mut request) = (self.link.clone(), JoinSet::new());
-            let connection = link.pool.get_bulk_connection(link.endpoint);
+            let connection = link.pool.bulk_connections[link.endpoint].select_connection();
             request.spawn(async move {
                 let request_block = async {
                     let path = format!("/v1/blocks?from={slot}&to={slot}");
                     let mut stream = link.open_stream(&connection, &path).await?;
-                    match stream.read_item(MAX_FRAME_BYTES).await? {
+                    let (opened_at, bulk) =
+                        (Instant::now(), &link.pool.bulk_connections[link.endpoint]);
+                    let item = stream.read_item(MAX_FRAME_BYTES).await?;
+                    bulk.record_download(&connection, stream.get_byte_count(), opened_at.elapsed());
+                    match item {
                         BlockStreamItem::Block(block) => Ok((block, stream.get_byte_count())),
                         BlockStreamItem::Proof(_) => {
                             Err(RequestError::from_invalid("expected a block"))
