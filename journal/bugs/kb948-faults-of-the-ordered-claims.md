@@ -14,6 +14,7 @@
 | A pacs.028 gave `DS02` for a paid return | An invalid resend left its claim open, so its successor cancelled the id | A form that cannot be compared writes an alias too | `test_an_invalid_resend_of_a_paid_return_is_never_rejected` |
 | An invalid resend of a corrected payment got `FF01` | The error changed the hash that names its narrow claim | After a schema violation, a form that needs that hash is `PDNG` | `test_an_invalid_resend_of_a_corrected_payment_is_not_rejected` |
 | A replayed return changed from `ACSC` to `AM05` | The sibling's rejection ignored its alias | An alias states whether it came with `ACSC` | `test_a_batch_with_both_forms_of_a_recognized_return_keeps_their_statuses` |
+| A lead, not run: forms without a date shared no claim across midnight | Each claimed under the present date in UTC | For 18 hours it claims under the previous date too | `two_forms_without_a_date_share_a_claim_across_midnight` |
 
 The tester proposed for [KB947](kb947-rejected-form-is-confirmed.md) that a withdrawn claim never counts. That was reverted before a run: a resend in another version finds the paid form only there.
 
@@ -25,4 +26,4 @@ The tester proposed for [KB947](kb947-rejected-form-is-confirmed.md) that a with
 | Each shuffled resend of paid returns took a permanent id for each | One transaction skipped the claims of the others, which then took new numbers | A transaction whose claim was skipped submits none | `test_resends_of_partial_returns_take_no_quota` |
 
 - **Cost.** A schema violation gets `PDNG` instead of `FF01` if an earlier transaction has its reference, or if it is a second return. A lookup of paid returns decrypts them.
-- **Leads, not run.** A batch of thousands of returns that exceeds its limit still takes `n²` steps. A resend in another version of the message may miss a paid form that has only a narrow claim. A transaction without a date claims under the date in UTC, so its forms share no claim across midnight.
+- **Leads, not run.** A batch of thousands of returns that exceeds its limit still takes `n²` steps. A resend in another version of the message may miss a paid form that has only a narrow claim.

@@ -14,12 +14,13 @@ use delmora_types::{
     derive_batch_marker_id,
 };
 
-use crate::instruction::{convert_date, get_today, normalize_identifier};
+use crate::instruction::{convert_date, normalize_identifier};
 
 /// No reference and no file's name has this character.
 const NAME_PREFIX: &str = "\0claim:";
 /// How long before its midnight UTC a date begins in the easternmost time zone.
 const DATE_LEAD_MS: u64 = 14 * 3_600_000;
+const DAY_MS: u64 = 24 * 3_600_000;
 
 /// The ledger's id of a payment or a marker.
 pub(super) type Id = [u8; 16];
@@ -393,7 +394,15 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
         return_id,
         accounts: [debtor_account, creditor_account],
     } = message.get_identifiers(index);
-    let date_ms = convert_date(transaction.settlement_date.unwrap_or_else(get_today));
+    // A transaction without a date settles today, and its first form may have done so yesterday.
+    let dates_ms = match transaction.settlement_date {
+        Some(date) => [convert_date(date); 2],
+        None => [
+            clock.now_ms,
+            clock.now_ms.saturating_sub(clock.window_ms / 4),
+        ]
+        .map(|time_ms| time_ms / DAY_MS * DAY_MS),
+    };
     let mut claims = Vec::new();
     let mut add_claims = |subject, name, form, times: Option<Vec<u64>>| {
         let times = times.map_or(vec![None], |times| times.into_iter().map(Some).collect());
@@ -410,7 +419,7 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
             own,
         }));
     };
-    let list_date_times = || match context.is_dated {
+    let list_date_times = |date_ms| match context.is_dated {
         true => Some(vec![date_ms]),
         false => Some(clock.list_date_times(date_ms)),
     };
@@ -437,19 +446,21 @@ pub(super) fn list_claims(message: &Message, index: usize, context: ClaimContext
         && (reference.is_some() || has_raw_id)
     {
         let kind = if is_return { "return " } else { "" };
-        let terms = format!(
-            "{kind}{date_ms} {} {}",
-            amount.amount_minor, amount.currency
-        );
-        let name = hash_parts(&[
-            Some(&terms),
-            debtor_account,
-            creditor_account,
-            reference,
-            end_to_end_id,
-        ]);
-        let form = build_form([transaction_id, uetr]);
-        add_claims(Subject::Reference, name, form, list_date_times());
+        for &date_ms in &dates_ms[..1 + usize::from(dates_ms[0] != dates_ms[1])] {
+            let terms = format!(
+                "{kind}{date_ms} {} {}",
+                amount.amount_minor, amount.currency
+            );
+            let name = hash_parts(&[
+                Some(&terms),
+                debtor_account,
+                creditor_account,
+                reference,
+                end_to_end_id,
+            ]);
+            let form = build_form([transaction_id, uetr]);
+            add_claims(Subject::Reference, name, form, list_date_times(date_ms));
+        }
     }
     claims.sort_by_key(|claim| (claim.subject, claim.sequence));
     claims.dedup_by_key(|claim| claim.sequence);
@@ -493,6 +504,37 @@ mod tests {
                     let range = TransferKey { debtor_member, id }.get_range_ms(72 * HOUR_MS);
                     assert!(range.unwrap().contains(&first_ms));
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn two_forms_without_a_date_share_a_claim_across_midnight() {
+        let xml = include_str!("../../../../examples/gateway/pacs.008.xml")
+            .replace("<IntrBkSttlmDt>2026-01-05</IntrBkSttlmDt>", "")
+            .replace("<UETR>", "<TxId>1</TxId><UETR>");
+        let message = Message::parse_bytes(xml.as_bytes()).unwrap();
+        let list_sequences = |now_ms| {
+            let context = ClaimContext {
+                clock: build_clock(now_ms),
+                id: [1; 16],
+                is_dated: false,
+                has_dated_ids: false,
+                creditor_member: None,
+            };
+            Vec::from_iter(
+                list_claims(&message, 0, context)
+                    .iter()
+                    .map(|claim| claim.sequence),
+            )
+        };
+        for first_ms in (0..72).map(|hour| DATE_MS + hour * HOUR_MS - 1) {
+            for gap_ms in (0..=18).map(|hour| hour * HOUR_MS) {
+                let [first, second] = [first_ms, first_ms + gap_ms].map(list_sequences);
+                assert!(
+                    first.iter().any(|sequence| second.contains(sequence)),
+                    "{first_ms} and {gap_ms} later"
+                );
             }
         }
     }
