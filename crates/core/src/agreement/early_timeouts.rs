@@ -96,8 +96,9 @@ impl Instance {
         {
             (!self.has_last_leader(context, view)).then_some(Event::TimedOutBySuspension)
         } else {
-            (context.peers.is_slow_leader(leader) && !self.has_last_leader(context, view))
-                .then_some(Event::TimedOutEarly)
+            let is_slow =
+                context.peers.is_slow_leader(leader) || context.flooding_origins.contains(&leader);
+            (is_slow && !self.has_last_leader(context, view)).then_some(Event::TimedOutEarly)
         }
     }
 

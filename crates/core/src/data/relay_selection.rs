@@ -7,7 +7,7 @@ use crate::context::Context;
 
 /// The usable validators of one region.
 pub(crate) struct RelayCandidates {
-    /// Suspects (L6) and slow ones come after the others, and overloaded ones (L8) last.
+    /// Suspects (L6), unreliable origins and slow ones come after the others, and overloaded ones (L8) last.
     validators: Vec<ValidatorIndex>,
     /// The number of the others, or of all if there is none.
     preferred_count: usize,
@@ -35,7 +35,9 @@ impl RelayCandidates {
         let slow_count = usable.iter().filter(|member| is_slow(**member)).count();
         let has_few_slow = 2 * slow_count <= usable.len();
         let (mut avoided, others): (Vec<_>, _) = usable.into_iter().partition(|member| {
-            context.suspects.contains(*member) || (has_few_slow && is_slow(*member))
+            context.suspects.contains(*member)
+                || context.unreliable_origins.contains(member)
+                || (has_few_slow && is_slow(*member))
         });
         avoided.append(&mut overloaded);
         Self::from_parts(others, avoided)

@@ -153,13 +153,14 @@ impl Replica {
         self.apply_membership();
         let timestamp_ms = finalized.block.get_header().timestamp_ms;
         (self.rejoin).handle_finalized_block(&mut self.context, &mut self.outbox, timestamp_ms);
-        let context = &self.context;
+        let context = &mut self.context;
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);
         self.origin.handle_outcomes(context, finalized);
         pool.retire_superseded_batches(context, link.slot);
+        pool.update_origin_lists(context);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
         let is_omission = self.origin.detect_omission(context, pool, finalized);
