@@ -36,3 +36,16 @@ The backlog clears once the load is below that capacity. In these runs the load 
 | The second column, with `--drain-timeout-s 900` | All 348,239 transfers are finalized, the slowest after 161 s |
 
 `the_backlog_of_a_halt_clears_on_slow_disks_after_the_load` asserts that.
+
+## A credit that covers the disks
+
+The credit now grows by three fsyncs beyond 100 ms each, by at most 90%, which pools of release 0.5.0 accept. It uses the lower of the own typical fsync and the fastest watched peer's, so faulty peers cannot raise it.
+`bench healthy --validators 7 --duration-s 60 --rate 7500 --max-block-bytes 400000 --even-leaders`, goodput in percent of full blocks, seeds 1 to 4:
+
+| `--fsync-delay-ms` | Before | After |
+|---|---|---|
+| 500 | 87, 91, 92, 91 | 95, 90, 95, 94 |
+| 750 | 38, 58, 54, 55 | 51, 77, 79, 62 |
+
+Seeds 1 and 4 lose 10 s to a coin view at the start, so `the_credit_covers_the_latency_of_slow_disks` uses seed 2. Blocks of 100 kB gained only 3 points.
+With 1,400 ms nothing changes (35% and 37%): a slot then takes longer than the eight active ones last. Blocks over 2 MB get no raise. Real disks were not measured.

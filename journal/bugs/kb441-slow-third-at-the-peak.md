@@ -75,3 +75,10 @@ In the earlier `peak-region-outage`, no slot was slow after the return and the m
 With `catching-up` for such origins, relays that skip peers beyond the window, and no requests to a lagging region, the maximum after the return was 1,477 ms instead of 2,112, on other machines. The three were not measured apart.
 
 The seal's "margin" of 100 ms at the peak is not one: that mean includes half a round trip to the leader, and the full batches that are sealed early in the slot. The margin itself is 20 ms.
+
+## A window, and a credit that follows the rate
+
+[Those changes](../request-window.md) replace the deferral of requests. On 100 machines, in one run, the goodput was 215,000 against 136,000 in release 0.5.0, with 24,608 requests.
+The target of no stall over 1.5 s is missed: the longest at any validator was 5.7 s, and the median validator's certificates came up to 2.8 s into their slots.
+The credit falls only after an onset, when about 0.5 s of the full load is in flight, which a throttled validator needs three times as long for. Neither a credit of 1 s of throughput nor longer views removed that.
+The test is `a_slow_validator_in_every_quorum_lowers_the_credit`.

@@ -77,3 +77,9 @@ Four validators show it: with one `PrematureTimeouts` and a window of 64, pausin
 
 With it, `halt --outage-s 20` met its limit (66.6 s; the known miss is infinite), and `asynchrony`, `fallback-storm`, `max-faults` and `region-outage` had no regression. 600 random seeds passed.
 No seed meets the limit yet. Banks with an honest home validator wait at most 13.3 s, and seed 2's chain still stalls for 1 to 2 s several times while it catches up.
+
+## The fixes that are kept
+
+The rule now applies only in active slots, which needs no timer. A trace then showed why the catch-up was slow: every honest vote is needed, and each voter waited 300 ms before each of two or three requests, most of which went to faulty peers.
+A [window](../request-window.md) replaces that wait, and origins that flood are avoided as relays, repairers and leaders.
+
