@@ -207,6 +207,7 @@ struct Model {
     is_dated: bool,
     start_ms: u64,
     ledger: HashMap<Id, IdUse>,
+    slots: HashMap<Id, Slot>,
     requests: Vec<Request>,
     events: Vec<Event>,
     /// The requests whose lookups learn nothing until the ledger changes.
@@ -246,6 +247,7 @@ impl Model {
             faults,
             payments,
             ledger: HashMap::new(),
+            slots: HashMap::new(),
             requests: Vec::new(),
             events: Vec::new(),
             waiting: Vec::new(),
@@ -372,9 +374,8 @@ impl Model {
                 return self.events.push(Event::StartRound(number));
             }
         };
-        for position in &requests.values_hashes {
-            let candidate = &mut request.rounds.candidates[*position];
-            candidate.values_hash = Some(request.message.hash_values(candidate.index));
+        for index in &requests.values_hashes {
+            (request.rounds.view.values_hashes).insert(*index, request.message.hash_values(*index));
         }
         if !requests.values_hashes.is_empty() {
             return self.events.push(Event::StartRound(number));
@@ -423,8 +424,11 @@ impl Model {
             Some(IdUse::Payment((number, index))) => PaymentOutcome::Paid(
                 (&get_amount(&build_body(&self.requests[*number].message, *index, id))).into(),
             ),
-            Some(IdUse::LimitExceeded) => PaymentOutcome::LimitExceeded,
-            Some(_) => PaymentOutcome::Rejected,
+            Some(IdUse::Marker(_)) => PaymentOutcome::Unusable,
+            Some(id_use) => PaymentOutcome::Rejected {
+                slot: self.slots[&id],
+                is_over_limit: matches!(id_use, IdUse::LimitExceeded),
+            },
             None => PaymentOutcome::Open,
         }
     }
@@ -449,7 +453,7 @@ impl Model {
         };
         ComparedPayment {
             id,
-            slot: Slot(1),
+            slot: self.slots[&id],
             comparison,
             status,
         }
@@ -476,16 +480,19 @@ impl Model {
                 }
             }
         }
+        // One validator answers for all payments.
+        let is_outdated = self.has_error();
         for id in requests.payment_lookups.keys() {
             let mut outcome = self.get_outcome(*id);
-            if outcome != PaymentOutcome::Open && self.has_error() {
+            if outcome != PaymentOutcome::Open && is_outdated {
                 (outcome, is_idle) = (PaymentOutcome::Open, false);
             }
             let view = &mut self.requests[number].rounds.view;
             is_idle &= view.get_payment(id).is_some();
             view.record_payment(*id, outcome);
         }
-        for (position, id) in &requests.comparisons {
+        is_idle &= !is_outdated;
+        for (position, id) in requests.comparisons.iter().filter(|_| !is_outdated) {
             if let Some(IdUse::Payment(paid)) = self.ledger.get(id) {
                 let index = self.requests[number].rounds.candidates[*position].index;
                 let compared = self.compare_forms((number, index), *paid, *id);
@@ -526,6 +533,7 @@ impl Model {
             Event::Answer(gateway, id) => self.answer_marker(gateway, id),
             Event::Execute(id, id_use) => {
                 self.ledger.entry(id).or_insert(id_use);
+                (self.slots.entry(id)).or_insert(Slot(self.ledger.len() as u64));
                 (self.events).extend(
                     self.waiting
                         .drain(..)
@@ -617,7 +625,15 @@ impl Model {
             has_cancellations,
             ..
         } = self.faults;
+        let mut form_statuses = HashMap::new();
         for ((number, index), decision) in &self.decisions {
+            let is_paid = self.get_status(decision).is_ok();
+            let form = &self.requests[*number].forms[*index];
+            assert_eq!(
+                *form_statuses.entry(form).or_insert(is_paid),
+                is_paid,
+                "ACSC and RJCT for {form}"
+            );
             let position = self.requests[*number].payments[*index];
             let payment = &self.payments[position];
             let has_no_room =
@@ -693,6 +709,47 @@ fn crashes_pay_nothing_twice() {
         has_cancellations: true,
         has_caps: true,
     });
+}
+
+/// A later payment reuses each reference, whose id may be paid or have an alias. Its forms share batches with resends.
+#[test]
+fn reused_references_pay_nothing_twice() {
+    for seed in 0..SEED_COUNT {
+        let mut model = Model::new(seed, Faults::default());
+        model.payments = Vec::from_iter((1..3).map(|uetr| Payment {
+            is_return: false,
+            reference: 1,
+            uetr,
+            uetr_rate: 0.5,
+            has_transaction_id: true,
+            can_change_date: false,
+            amount_minor: uetr as u64,
+            original_amount_minor: 0,
+            is_over_cap: false,
+        }));
+        for _ in 0..2 {
+            model.add_request(0, vec![0], false);
+            model.run_events(0);
+        }
+        for gateway in 0..GATEWAY_COUNT {
+            model.add_request(gateway, vec![1], false);
+        }
+        model.run_events(0);
+        let forms = [(0, 1.0), (1, 0.0)].map(|(index, uetr_rate)| {
+            let payment = Payment {
+                uetr_rate,
+                ..model.payments[index].clone()
+            };
+            payment.write_form(&mut model.generator)
+        });
+        model.send_forms(0, (vec![0, 1], forms.into()), false);
+        model.run_events(0);
+        let paid_counts = model.count_payments();
+        assert!(
+            paid_counts.iter().all(|count| *count <= 1),
+            "seed {seed}: {paid_counts:?}"
+        );
+    }
 }
 
 /// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.
