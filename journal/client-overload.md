@@ -53,6 +53,9 @@ A bank that fills its window now compares as soon as the chain advances, and a s
 
 - **Pausing every probe of a slow validator.** A freeze among validators with probes of 340 ms was then left after 2.5 s instead of 1.3. The probe after a silence and those of a search now ignore the pause. That costs the model 1.3 s at a twentieth.
 - **A gap that grew with the oldest request's age.** It also held transfers in a slow chain that delivered receipts: the simulator's `saturation` had a small banks' p99 of 3,555 ms instead of 3,151. Any receipt now restarts it.
+- **A gap of up to 4 s.** In the simulator's `retry-storm` at 13 validators, 2.54% of the bytes were then repeats: 2.04% with 2 s, and 1.48% without a gap. The runs on processes above had 4 s.
+- **No resend on a kept connection.** A validator that returned from 10 s of silence without its submissions then held them for 14 s. They are sent again after such a silence, unless they are answered within the stall timeout or the validator is slow.
+- **Holding any bank's resends for 6 s after a move in a backlog.** With `leader-only-origin` and three further misbehaviors, the settled p99 was 2,462 ms. It is 1,676 with that rule for large banks only, and with that day's changes to the core.
 - **Jitter of 50 to 150%** shortened the backoff of moves, and raised the resends. It is 100 to 150%.
 - **Doubling the tolerated silence with each connection.** A model tester found that a stream never reset it, so a follower kept a dead connection for 50 s, and a payment missed its timeout after a cut of 40 s behind a proxy. The time is now constant, and any byte restarts it.
 - **HTTP/2 pings** were rejected on paper: the saturated thread answers them, so they show no more than a probe.

@@ -11,4 +11,4 @@ On one machine it shows with four validators on one core each and 7,200 transfer
 and `a_slow_validator_gets_no_new_connection_and_no_resend` over HTTP. Each fails without the fix.
 
 **Cost.** A connection that a proxy acknowledges but no longer forwards is replaced after 8 to 14 s instead of 2, and after 26 to 50 s while another validator answers. A read takes about 6 to 12 s instead of 3.
-A small bank's transfers of the last seconds of a halt are sent only after its first receipt, or up to 4 s after the previous request. A bank stays away from a home that was busy for 16 s or more.
+A small bank's transfers of the last seconds of a halt are sent only after its first receipt, or up to 2 s after the previous request. A bank stays away from a home that was busy for 16 s or more.

@@ -246,16 +246,20 @@ impl Selector {
         }
     }
 
-    /// Records any valid response. Returns whether it is the active validator's first after a reconnection.
+    /// Records any valid response. Returns whether it is the active validator's first after a reconnection, or
+    /// after an outage in which it may have lost requests.
     pub fn record_response(&mut self, now: Time, endpoint: EndpointIndex) -> bool {
         self.route.has_late_probe = self.has_late_probe(now);
         let route = &mut self.route;
         if endpoint != route.endpoint {
             return false;
         }
+        let is_outage = (route.silence)
+            .is_some_and(|silence| now >= silence.since + MAX_STALL_TIMEOUT)
+            && self.endpoints.states[endpoint].overload_pause.is_zero();
         (route.last_response_at, route.silence) = (now, None);
         route.seal_times.retain(|&time| time > now);
-        std::mem::take(&mut route.is_disconnected)
+        std::mem::take(&mut route.is_disconnected) || is_outage
     }
 
     /// Records that the active validator resolved a transfer, with a receipt of `slot` or by a refusal.

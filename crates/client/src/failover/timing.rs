@@ -45,7 +45,9 @@ const MAX_HEALTHY_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 pub(super) const ROUND_TRIP_GROWTH_DIVISOR: u32 = 200;
 /// Only the rest of a standby's pause delays a move to it, so a failover among busy validators stays fast.
 pub(super) const MOVE_PAUSE_ALLOWANCE: Duration = Duration::from_secs(1);
-/// The limit of a slow validator's pause, and of the gap between small requests.
+/// The limit of the gap between small requests. Beyond it, a bank's own resends reach other validators first, which repeat them.
+const MAX_REQUEST_GAP: Duration = Duration::from_secs(2);
+/// The limit of a slow validator's pause, before its jitter.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The pause of the expired transfers after such an answer for one of them. Their proofs are rare and not urgent.
 pub(super) const EXPIRED_BACKOFF: Backoff =
@@ -279,7 +281,7 @@ impl Timing {
     pub fn get_request_gap(self, wait: Duration, overload_pause: Duration) -> Duration {
         (2 * wait.saturating_sub(8 * self.slot_interval))
             .max(overload_pause / 2)
-            .min(MAX_PAUSE)
+            .min(MAX_REQUEST_GAP)
     }
 
     /// Returns the minimum gap between requests that no seal schedule times. It grows with

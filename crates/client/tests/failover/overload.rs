@@ -163,20 +163,31 @@ fn a_transfer_that_alone_is_always_refused_goes_to_a_standby() {
     assert!(network.latencies_ms.contains_key(&id));
 }
 
-#[test]
-fn the_transfers_that_unreachable_validators_got_are_sent_again() {
+fn assert_lost_transfers_are_sent_again(breaks_connections: bool) {
     for (interval_ms, reachable) in [(7, 2), (50, 2), (400, 2), (7, HOME)] {
         let mut network = Network::start("aab", interval_ms);
         network.behaviors.fill(Behavior::Frozen);
         network.run_for(10_000);
         network.drop_open_submissions();
-        (0..3).for_each(|endpoint| network.drop_open_requests(endpoint));
+        if breaks_connections {
+            (0..3).for_each(|endpoint| network.drop_open_requests(endpoint));
+        }
         (network.behaviors[reachable], network.agreement_ms) = (Behavior::Honest, 1600);
         let healed_ms = network.now_ms;
         network.drain_transfers();
         let drain_ms = network.now_ms - healed_ms;
         assert!(drain_ms <= 5000, "{interval_ms} {reachable}: {drain_ms}");
     }
+}
+
+#[test]
+fn the_transfers_that_unreachable_validators_got_are_sent_again() {
+    assert_lost_transfers_are_sent_again(false);
+}
+
+#[test]
+fn the_transfers_on_broken_connections_are_sent_again() {
+    assert_lost_transfers_are_sent_again(true);
 }
 
 /// KB2.
