@@ -10,5 +10,5 @@ On one machine it shows with four validators on one core each and 7,200 transfer
 **Tests.** `shared_validators.rs`, `connections_are_kept_while_all_validators_answer_slowly`, `a_large_bank_leaves_a_saturated_validator_during_the_backlog_of_a_halt` and `a_bank_returns_to_a_home_that_was_busy_only_after_a_backoff` in `crates/client/tests/failover`,
 and `a_slow_validator_gets_no_new_connection_and_no_resend` over HTTP. Each fails without the fix.
 
-**Cost.** A connection that a proxy acknowledges but no longer forwards is replaced after 8 to 14 s instead of 2, and after 26 to 50 s while another validator answers. A read takes about 6 to 12 s instead of 3.
+**Cost.** A connection that a proxy acknowledges but no longer forwards is replaced after 8 to 14 s instead of 2, and after 26 to 50 s while another validator answers. A follower pauses for up to 13 s instead of 3.
 A small bank's transfers of the last seconds of a halt are sent only after its first receipt, or up to 2 s after the previous request. A bank stays away from a home that was busy for 16 s or more.
