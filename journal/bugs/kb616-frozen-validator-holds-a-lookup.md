@@ -7,4 +7,4 @@
 - **Why bytes, and not the probe's answer.** On a slow link that answer waits behind the response.
 - **Tests.** `a_large_lookup_leaves_a_frozen_validator_before_the_read_timeout` and `fetching_the_configuration_takes_one_read_timeout`; both fail without the fix. The script's file takes 5.0 s instead of 14.9, and 2.5 s without the fault.
 - **Cost.** Up to two status requests a second during a slow read. A validator that needs over 2 s for a status is left, as in a small read.
-- **What remains.** The first lookup in a minute waits 2 s for each listed validator's configuration. Since [KB683](kb683-lookups-wait-for-a-slow-validator.md), a hedge replaces the probes of a lookup's first validator, and the further ones are probed.
+- **What remains.** The first lookup in a minute waits 2 s for each listed validator's configuration. Since [KB683](kb683-lookups-wait-for-a-slow-validator.md), a lookup has a hedge, and its further validators are probed too.

@@ -44,12 +44,14 @@ impl<'a> Parts<'a> {
             return Ok(None);
         }
         let max_count = self.max_count.min(keys.len());
+        let timeout = get_lookup_timeout(self.total_count);
         let start_attempt = |endpoint, slow_failure_count| {
             let count = max_count.div_ceil(PART_COUNT.saturating_pow(slow_failure_count));
             let (started_at, request) = (Instant::now(), read(endpoint, &keys[..count]));
+            // The validator of the hedge may be silent too.
+            let request = pool.read_while_responsive(endpoint, timeout, request);
             async move { Ok((request.await?, count, started_at.elapsed())) }
         };
-        let timeout = get_lookup_timeout(self.total_count);
         let (endpoint, (result, count, duration)) = pool
             .read_with_hedging(timeout, HEDGE_DELAY, start_attempt)
             .await?;
@@ -60,5 +62,31 @@ impl<'a> Parts<'a> {
         };
         self.remaining_keys = &keys[count..];
         Ok(Some((endpoint, &keys[..count], result)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::{MemberId, TransferKey};
+
+    use super::*;
+    use crate::pool::tests::create_pool;
+
+    #[tokio::test(start_paused = true)]
+    async fn two_silent_validators_do_not_hold_a_large_lookup_for_its_timeout() {
+        let (pool, _listener) = create_pool(7);
+        let key = TransferKey {
+            debtor_member: MemberId(0),
+            id: [0; 16],
+        };
+        let (keys, started_at) = ([key.into(); 1000], Instant::now());
+        let read = |endpoint, _| async move {
+            match endpoint {
+                0 | 1 => std::future::pending().await,
+                _ => Ok(()),
+            }
+        };
+        Parts::new(&keys).read_next(&pool, read).await.unwrap();
+        assert!(started_at.elapsed() < 2 * REQUEST_TIMEOUT);
     }
 }
