@@ -119,17 +119,23 @@ async fn invented_entries_are_bounded_and_leave_the_read_timeout_to_another_vali
 /// Returns a network whose member 1 has received 40 MB of transfers.
 async fn start_network_with_large_statement() -> (MockNetwork, usize) {
     let network = MockNetwork::start(4).await;
+    let transfer_count = finalize_large_transfers(&network).await;
+    (network, transfer_count)
+}
+
+/// Pays member 1 with 40 MB of transfers, and returns their number.
+async fn finalize_large_transfers(network: &MockNetwork) -> usize {
     for _ in 0..25 {
         let sign_large_body = |_| {
             let body = TransferBody {
                 remittance: "x".repeat(4096),
                 ..build_body()
             };
-            sign_body(&network, &body)
+            sign_body(network, &body)
         };
         (network.finalize_transfers(&Vec::from_iter((0..400).map(sign_large_body)))).await;
     }
-    (network, 25 * 400)
+    25 * 400
 }
 
 /// KB615. With a `read_timeout` of zero, no stream is repeated.
@@ -151,4 +157,20 @@ async fn a_part_beyond_the_unproved_limit_is_confirmed_and_kept() {
     let mut follower = client.follow_statement(MemberId(1), Slot(1), last_slot);
     let error = follower.next_part().await.unwrap_err().to_string();
     assert!(error.contains("is invented, omitted or altered"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_part_that_exceeds_the_unproved_limit_twice_is_kept() {
+    let (network, first_count) = start_network_with_large_statement().await;
+    let transfer_count = first_count + finalize_large_transfers(&network).await;
+    network.set_behavior(0, Behavior::SparseProofs);
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        config.read_timeout = Duration::ZERO;
+    });
+    let last_slot = Some(network.get_finalized_slot());
+    let mut follower = client.follow_statement(MemberId(1), Slot(1), last_slot);
+    let part = follower.next_part().await.unwrap().unwrap();
+    let counts = part.iter_slots().map(|slot| slot.transfers.len());
+    assert_eq!(counts.sum::<usize>(), transfer_count);
 }
