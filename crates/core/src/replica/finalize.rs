@@ -8,6 +8,7 @@ use delmora_types::{CertifiedBlock, ChainState, CommitCertificate, FinalizedBloc
 use super::Replica;
 use crate::agreement::Instance;
 use crate::chain::iter_slots;
+use crate::pipeline::MAX_ACTIVE_SLOTS;
 use crate::recovery::fetch_certificates;
 use crate::routing::Router;
 use crate::{Action, Event, Message, Record, Stage, StopReason, VerifiedState};
@@ -122,6 +123,8 @@ impl Replica {
             });
             // Quotas no longer apply to what the next slot's proposals need.
             self.outbox.dirty_slots.insert(slot.next());
+            // That slot's block now renews the credit, if it is certified.
+            self.outbox.dirty_slots.insert(slot + MAX_ACTIVE_SLOTS);
             // The block may have made their leaders suspects (L6).
             let imminent = self
                 .instances
@@ -150,13 +153,14 @@ impl Replica {
         self.apply_membership();
         let timestamp_ms = finalized.block.get_header().timestamp_ms;
         (self.rejoin).handle_finalized_block(&mut self.context, &mut self.outbox, timestamp_ms);
-        let context = &self.context;
+        let context = &mut self.context;
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);
         self.origin.handle_outcomes(context, finalized);
         pool.retire_superseded_batches(context, link.slot);
+        pool.update_origin_lists(context);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
         let is_omission = self.origin.detect_omission(context, pool, finalized);
