@@ -11,7 +11,7 @@ Rejected: sharing columns in pages. One full block can touch every page, so it l
 
 **Tests.** `sixteen_states_with_all_currencies_and_cycles_take_under_8_kb_for_each_member`, `a_column_has_the_rows_and_the_encoding_of_a_vector`.
 
-Under the tester's load, validators take 572 to 661 MiB, after a catch-up too. Sixteen states of 1,000 members took 32 kB for each member, and now under 8.
+Under the tester's load, validators take 572 to 661 MiB, after a catch-up too. The tester's script passes with a release build, at a peak of 528 MiB. Sixteen states of 1,000 members took 32 kB for each member, and now under 8.
 
 **Cost.** The fastest execution of a slot with caps, in three alternating runs of a debug build on an overloaded machine: 8.4 ms before and 9.1 after for 10,000 payments among 201 members,
 18 and 19 ms among 10,000, and 28 and 34 ms for 3,750 payments among 20,000 members in 16 currencies. Runs differed by more than that. The chain hashes equalled those of release 0.5.0.
