@@ -20,6 +20,10 @@ impl ReplyDelays {
         self.requests.record_send(peer, digest, now_ms);
     }
 
+    pub fn remove_expired(&mut self, now_ms: u64) {
+        self.requests.remove_expired(now_ms);
+    }
+
     /// A reply counts even if the batch has arrived meanwhile, since the slowest replies are those.
     pub fn record_reply(
         &mut self,

@@ -67,11 +67,15 @@ impl RequestWindow {
         is_queued && self.size <= MAX_CONGESTED_SIZE
     }
 
-    pub fn record_request(&mut self, digest: Hash, now_ms: u64) {
+    pub fn remove_expired(&mut self, now_ms: u64) {
         if self.next_prune_ms <= now_ms {
             self.next_prune_ms = now_ms + RECORD_LIFETIME_MS / 8;
             (self.records).retain(|_, record| now_ms < record.sent_ms + RECORD_LIFETIME_MS);
         }
+    }
+
+    pub fn record_request(&mut self, digest: Hash, now_ms: u64) {
+        self.remove_expired(now_ms);
         let is_repeated = self.records.contains_key(&digest);
         if is_repeated || self.records.len() < MAX_RECORD_COUNT {
             let record = Record {

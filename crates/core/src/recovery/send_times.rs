@@ -23,13 +23,17 @@ impl<const LIFETIME_MS: u64> SendTimes<LIFETIME_MS> {
         (self.peers[peer].get(&digest).copied()).filter(|sent_ms| now_ms < sent_ms + LIFETIME_MS)
     }
 
-    pub fn record_send(&mut self, peer: ValidatorIndex, digest: Hash, now_ms: u64) {
+    pub fn remove_expired(&mut self, now_ms: u64) {
         if self.next_prune_ms <= now_ms {
             self.next_prune_ms = now_ms + PRUNE_INTERVAL_MS;
             for entries in &mut self.peers.values {
                 entries.retain(|_, sent_ms| now_ms < *sent_ms + LIFETIME_MS);
             }
         }
+    }
+
+    pub fn record_send(&mut self, peer: ValidatorIndex, digest: Hash, now_ms: u64) {
+        self.remove_expired(now_ms);
         if self.peers[peer].len() < MAX_ENTRIES_PER_PEER
             && self.get_send_ms(peer, digest, now_ms).is_none()
         {

@@ -39,6 +39,11 @@ impl Server {
         self.sent_batches.clear_peer(peer);
     }
 
+    /// Frees the records of old replies, also if no new one follows.
+    pub fn remove_expired(&mut self, now_ms: u64) {
+        self.sent_batches.remove_expired(now_ms);
+    }
+
     /// Returns whether a reply to `peer` is worth building.
     pub fn has_budget(&mut self, context: &Context, peer: ValidatorIndex) -> bool {
         self.share.decay_usage(context.now.monotonic_ms);

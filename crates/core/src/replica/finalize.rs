@@ -156,6 +156,8 @@ impl Replica {
         let context = &mut self.context;
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
+        self.store.fetcher.remove_expired(context.now.monotonic_ms);
+        self.server.remove_expired(context.now.monotonic_ms);
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);
         self.origin.handle_outcomes(context, finalized);
