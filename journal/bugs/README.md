@@ -31,6 +31,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed |
 | [KB405](kb405-post-dated-uuid-across-the-switch.md) | A post-dated UUIDv7 of version 3 is paid again before its member migrates | Partly fixed |
 | [KB450](kb450-flood-of-repeats-starves-an-origin.md) | A flood of repeats can keep a bank waiting over 10 s | Partly fixed |
+| [KB490](kb490-burst-after-an-outbound-cut.md) | A burst of replies after an outbound cut | Fixed |
 | [KB501](kb501-init-after-a-boot.md) | `init` accepted a key that had signed before a boot | Partly fixed |
 | [KB503](kb503-snapshot-from-a-rollback-to-0-4-0.md) | A snapshot from the moment of a rollback to 0.4.0 matched the runtime record | Fixed |
 | [KB506](kb506-redated-resend.md) | With dated ids, a re-dated resend was paid again | Partly fixed |
@@ -41,7 +42,14 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB523](kb523-daemon-threads-at-exit.md) | A daemon thread inside a call at exit could abort the process | Partly fixed |
 | [KB524](kb524-state-exceeds-a-message.md) | A state with many members and cycles exceeded a peer message | Fixed |
 | [KB526](kb526-token-that-returns.md) | A token that returned was not found, and Python had no timeout | Fixed |
+| [KB527](kb527-absence-ignores-the-timeout.md) | In a halt, a submission that needs an absence ignored `timeout_ms` | Partly fixed |
 | [KB529](kb529-no-revocation-lists.md) | A hub's stolen certificate could not be revoked | Partly fixed |
+| [KB536](kb536-main-job-degrades.md) | The main job degrades after 20 s | Open |
+| [KB537](kb537-region-outage-at-the-peak.md) | When a region fails at the peak, transfers wait up to 5.9 s against 2 | Open |
+| [KB538 and KB537](kb538-credit-behind-the-schedule.md) | Slow recovery at the peak | Partly fixed |
+| [KB539](kb539-one-assertion-for-each-bank.md) | Thousands of small banks queue for the proofs of their expiries | Partly fixed |
+| [KB542](kb542-offers-from-before-a-penalty.md) | Offers from before a penalty can wait 64 slots | Open |
+| [KB544](kb544-observer-and-its-source.md) | A distant or faulty source held an observer back | Partly fixed |
 | [KB553](kb553-valid-xml-refused.md) | The gateway refused some valid XML | Partly fixed |
 | [KB558](kb558-interrupted-follower.md) | An interrupted Python follower lost a block | Fixed |
 | [KB600](kb600-rollback-before-the-switch.md) | A rollback just before version 4 forked the chain hash | Partly fixed |
@@ -58,6 +66,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB611, KB613, KB10, KB509, KB510](kb611-dates-guessed-from-deadlines.md) | Dates were guessed from deadlines | Fixed |
 | [KB612, KB718, KB514](kb612-unproved-unknown-makes-a-status-final.md) | An unproved `unknown` made a paid row finally unpaid | Partly fixed: KB514 |
 | [KB614](kb614-cancelled-row-blocks-a-batch.md) | A cancelled row made a `--batch-id` file unpayable | Fixed |
+| [KB615](kb615-statement-over-a-slow-link.md) | A large statement failed over a working link of 10 Mbit/s | Fixed |
 | [KB616 and KB621](kb616-frozen-validator-holds-a-lookup.md) | A frozen validator held a large lookup for 12 s | Fixed |
 | [KB617](kb617-trusted-configuration-refuses-files.md) | With `trusted_configuration`, `verify` called valid files altered | Fixed |
 | [KB619](kb619-offline-comparison-lacks-a-member.md) | An offline comparison refused members that joined after the genesis | Fixed |
@@ -98,7 +107,12 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB674](kb674-clock-step-strands-a-transfer.md) | One step of a clock left a transfer pending until it expired | Fixed |
 | [KB675](kb675-halt-without-an-impairment.md) | A halt by hung disks sent no impairment | Fixed |
 | [KB676](kb676-full-window-refuses-an-expired-id.md) | A full window refused a dated id whose range had ended | Fixed |
-| [KB680 to KB683, KB711, KB715, KB615 and KB697](kb680-open-bugs-of-failover.md) | Open bugs of failover and overload | Open |
+| [KB680](kb680-shared-validators-collapse.md) | After a halt, validators that many small banks share stop serving them | Fixed |
+| [KB680 and KB682, the validator's side](kb682-shared-validators.md) | Shared validators stayed saturated | Partly fixed |
+| [KB681](kb681-distant-block-follower.md) | A block follower in another region fell behind at the peak | Fixed |
+| [KB682](kb682-overload-delays-shared-banks.md) | An overload by large banks delays small banks on shared validators by over 30 s | Partly fixed |
+| [KB682, the core's part](kb682-requests-for-queued-batches.md) | Requests for queued batches | Fixed |
+| [KB683](kb683-lookups-wait-for-a-slow-validator.md) | Lookups waited for a slow validator | Fixed |
 | [KB690](kb690-old-cycle-reads.md) | One member's reads of an old cycle took gigabytes | Fixed |
 | [KB691](kb691-member-list-of-every-configuration.md) | A start kept the member list of every past configuration | Fixed |
 | [KB692](kb692-first-caps-can-be-guessed.md) | A member recovers the caps that precede the network's first transfers | Open |
@@ -106,14 +120,17 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB694](kb694-newest-connection-is-closed.md) | At the limits of connections and handshakes, the newest was closed | Fixed |
 | [KB695](kb695-settlement-state-memory.md) | The settlement state was in no memory budget | Partly fixed |
 | [KB696](kb696-statements-read-whole-states.md) | A long statement decoded the whole state for every 16 s of its range | Fixed |
+| [KB697](kb697-two-keys-multiply-verification.md) | Both keys of a rotation cost five times the CPU | Fixed |
 | [KB700](kb700-unbounded-relay-queue.md) | One faulty validator grew a relay's memory without bound | Fixed |
 | [KB701](kb701-inflated-snapshot.md) | A state reply of 913 kB made a syncing validator allocate 6 GB | Fixed |
 | [KB702](kb702-certificate-below-the-quorum.md) | State sync stored a certificate below the quorum | Fixed |
 | [KB703](kb703-replayed-record.md) | A replayed record got its honest origin penalized | Fixed |
 | [KB710](kb710-false-configuration-proof.md) | One false configuration proof halted the chain, and hung every client | Fixed |
+| [KB711](kb711-one-receipt-per-request.md) | A faulty validator holds a file by finalizing one transfer of each request | Fixed |
 | [KB712, KB721](kb712-unproved-answer-prevents-a-submission.md) | One validator prevented retries, renewals, cancellations and named files | Fixed |
 | [KB713](kb713-padded-configuration-proof.md) | A padded configuration proof made a receipts file unverifiable | Fixed |
 | [KB714](kb714-invented-statement-entries.md) | Invented statement entries outlasted the timeout | Fixed |
+| [KB715](kb715-paced-stream.md) | A faulty validator paced a stream of history | Fixed |
 | [KB716, KB865](kb716-settled-cycle-shown-as-closed.md) | `positions` called a settled cycle unsettled | Fixed |
 | [KB717](kb717-swapped-start-proof.md) | A faulty validator made a saved statement `INCOMPLETE` | Fixed |
 | [KB720](kb720-long-refusals.md) | One refusal of 1 MB took up to 2.9 GB of a client | Fixed |
@@ -122,7 +139,9 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB810](kb810-start-without-the-cold-store.md) | A start without `[cold_store]` counted the evicted slots as stored | Fixed |
 | [KB830](kb830-number-id-of-another-member.md) | `DLMR:7` could name another member than 7 | Fixed |
 | [KB831 to KB838](kb831-claims-join-distinct-payments.md) | Faults of the first claims | Partly fixed: KB835, KB836 |
-| [KB840](kb840-namespace-that-is-no-uri.md) | A delivered namespace can be no URI | Open |
+| [KB835](kb835-partial-returns.md) | Only about 25 partial returns of one payment were paid at once | Fixed |
+| [KB836](kb836-unused-id-of-a-resend.md) | The permanent id of a recognized resend stays unused | Partly fixed |
+| [KB840](kb840-namespace-that-is-no-uri.md) | A delivered namespace can be no URI | Fixed |
 | [KB850](kb850-cached-proof-vouches-for-forged-accounts.md) | A cached slot proof vouched for forged accounts | Fixed |
 | [KB851](kb851-observer-verifies-with-an-ended-set.md) | An observer verified blocks with a set that its own chain had ended | Fixed |
 | [KB852](kb852-records-message-expands.md) | One `Records` message took 170 times its size in memory | Fixed |
@@ -137,6 +156,17 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB870](kb870-substituted-settlement-agent.md) | The ceremony's final check missed a substituted settlement agent | Fixed |
 | [KB890](kb890-commented-out-row.md) | A row that was commented out was paid again | Fixed |
 | [KB891](kb891-observer-lacks-votes-in-a-halt.md) | An observer that restarted in a halt left the last payments `indeterminate` | Fixed |
+| [KB900](kb900-large-file-at-a-faulty-validator.md) | A faulty validator more than doubles the time of a file of several windows | Open |
+| [KB910](kb910-unread-probes-fill-the-reserve.md) | Three clients that read no responses locked the others out | Fixed |
+| [KB920](kb920-pools-behind-a-stalled-slot.md) | Certified blocks behind a stalled slot filled the pools | Fixed |
+| [KB930](kb930-flood-on-a-slow-link.md) | Invented entries that fill a slow link delay a statement | Open |
+| [KB931](kb931-lookup-waits-for-a-further-validator.md) | A lookup of unused ids waits for a faulty further validator | Partly fixed |
+| [KB932](kb932-one-slow-bulk-connection.md) | A distant observer fell behind in spite of its six connections | Fix unconfirmed |
+| [KB940 to KB942](kb940-claims-deadlock.md) | Two forms of one payment cancelled each other | Fixed |
+| [KB943 to KB945](kb943-forms-that-leave-no-trace.md) | A form left no trace for the next one | Fixed |
+| [KB946](kb946-resends-outlast-their-requests.md) | After a halt, resends kept every answer `PDNG` | Fixed |
+| [KB947](kb947-rejected-form-is-confirmed.md) | A rejected form could get `ACSC` after its correction | Fixed |
+| [KB948 and KB949](kb948-faults-of-the-ordered-claims.md) | Further faults of the claims | Fixed |
 
 ## Open and partly fixed before that release
 
@@ -151,7 +181,6 @@ These are also [known issues](../../docs/known-issues.md), which give each trigg
 | [KB441](kb441-slow-third-at-the-peak.md) | Goodput falls while a third of the validators are slow | Partly fixed | Up to one more block in flight | Slow validators no longer relay or request what they have queued. Over `f` of them still set the chain's speed |
 | [KB410](kb410-slot-whose-leaders-all-attack.md) | A slot whose leaders all attack misses the latency target | Partly fixed | None recorded | Suspects are timed out in the last leader view and in sampled views. A first failure still costs a deadline |
 | [KB470](kb470-expired-backlog-starves-new-transfers.md) | After a halt, the proofs of expired transfers starve new ones | Partly fixed | An expired transfer can wait 20 s for a prover | Limits on waiting proofs, a longer timeout and a backoff. Recovery still takes 8 to 18 s |
-| [KB490](../release-0.5.0-measurements.md#the-end-of-a-cut) | The end of a region's outbound cut delays all banks on one machine | Open | | Measured only |
 | [KB451](kb451-change-of-400-validators.md) | 400 validators become slow under faults in a change of the set | Open | | Routing around overloaded validators gained nothing |
 | [KB460](../memory.md#the-budgets-with-blocks-of-32-mb) | The memory budgets exceed 4 GiB with blocks of 32 MB | Partly fixed | None measured | Smaller download windows and commit buffers saved 336 of 1,332 MiB |
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{TcpListener, TcpStream};
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -23,6 +24,8 @@ const PORT_FLAGS: [&str; 8] = [
     "filer.port",
     "filer.port.grpc",
 ];
+/// Below the ephemeral range, from which another socket can take a port before the server binds it.
+const SERVER_PORTS: Range<u16> = 28_000..29_000;
 const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
     "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]}]}"#;
 
@@ -95,8 +98,9 @@ fn create_bucket(port: u16) {
 #[ignore = "needs SeaweedFS's `weed` on PATH; .ci/run installs it"]
 fn segments_move_to_s3_and_survive_its_outage() {
     let server_directory = tempfile::tempdir().unwrap();
-    let listeners = PORT_FLAGS.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    let mut free_ports =
+        SERVER_PORTS.filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let ports = PORT_FLAGS.map(|_| free_ports.next().expect("a port is free"));
     let server = S3Server::start(server_directory.path(), ports);
     create_bucket(ports[0]);
     let mut fixture = Fixture::new();
