@@ -795,12 +795,15 @@ fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
     }
     model.check_outcomes();
     assert_eq!(model.decisions.len(), return_count);
+    assert_eq!(model.count_payments(), vec![1; return_count]);
     block_count
 }
 
 #[test]
 fn many_partial_returns_take_few_blocks() {
     assert_eq!(count_blocks(vec![vec![0]]), 2);
+    // Eight blocks are a payment timeout of 2 s.
+    assert!(count_blocks(vec![Vec::from_iter(0..20)]) <= 8);
     assert!(count_blocks(vec![Vec::from_iter(0..200)]) <= 8);
     assert!(count_blocks(Vec::from_iter((0..100).map(|payment| vec![payment]))) <= 8);
 }
