@@ -157,6 +157,7 @@ impl Replica {
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
         self.store.fetcher.remove_expired(context.now.monotonic_ms);
+        self.outbox.loopback.shrink_to_fit();
         self.server.remove_expired(context.now.monotonic_ms);
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);

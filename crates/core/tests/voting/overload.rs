@@ -85,9 +85,11 @@ fn r4_batches_that_relays_supply_after_their_requests_shrink_the_window() {
         for offer in offers.into_iter().take(pushed_count) {
             voter.deliver_message(leader, Message::BatchOffer(offer));
         }
-        while count_requests(&voter) == 96 {
+        let is_repeated = (0..50).any(|_| {
             voter.advance_clock(10);
-        }
+            count_requests(&voter) > 96
+        });
+        assert!(is_repeated, "no request is repeated within 500 ms");
         voter.advance_clock(20);
         assert_eq!(count_requests(&voter) - 96, expected_count);
     }

@@ -65,6 +65,7 @@ pub(super) const CASES: &[Case] = &[
     use_targets("bench overload --machine-costs --duration-s 10"),
     use_targets("bench full-blocks --machine-costs --duration-s 10"),
     use_targets("bench gray-failure --machine-costs --duration-s 28"),
+    use_targets("bench gray-failure --machine-costs --duration-s 28 --drop-messages"),
     use_targets("bench fallback-storm --machine-costs"),
     use_targets("bench max-faults --machine-costs"),
     use_targets("bench max-faults --machine-costs --uneven"),

@@ -62,11 +62,15 @@ fn a_slow_validator_in_every_quorum_lowers_the_credit() {
     assert_eq!(report.overall.unfinished_count, 0, "{report}");
 }
 
-/// KB14. The credit of six blocks lets these disks carry 58% of the capacity.
+/// KB14. The first slots fail in most runs, at a cost that varies by seed, so the limit applies to the mean.
 #[test]
 fn the_credit_covers_the_latency_of_slow_disks() {
-    let report = run_scenario(
-        "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed 2",
-    );
-    assert!(report.goodput_share > 0.66, "{report}");
+    let goodput_shares = [1, 2, 3].map(|seed| {
+        let arguments = format!(
+            "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed {seed}"
+        );
+        run_scenario(&arguments).goodput_share
+    });
+    let mean_share = goodput_shares.iter().sum::<f64>() / 3.0;
+    assert!(mean_share > 0.66, "goodput_shares: {goodput_shares:?}");
 }
