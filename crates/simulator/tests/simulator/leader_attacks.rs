@@ -4,11 +4,12 @@
 use clap::Parser;
 use delmora_core::Event;
 use delmora_simulator::{
-    BenchmarkOptions, BenchmarkReport, Fault, Misbehavior, Scenario, Verdict, run_benchmark,
+    BenchmarkOptions, BenchmarkReport, Crash, Fault, LinkEffect, Misbehavior, Scenario,
+    ValidatorSet, Verdict, run_benchmark,
 };
 use delmora_types::ValidatorIndex;
 
-use crate::support::{create_scenario, start_network};
+use crate::support::{Steps, create_scenario, start_network};
 
 /// Runs `simulate bench` with `arguments`, and requires that every transfer is finalized.
 fn measure_latency(arguments: &str) -> BenchmarkReport {
@@ -211,4 +212,35 @@ fn a_short_outage_beside_premature_timeouts_costs_no_window_of_coin_views() -> V
     // The active slots, twice over.
     assert!(coin_slot_count <= 16, "{coin_slot_count} slots");
     Ok(())
+}
+
+/// Returns the timeouts of L5 from 20 to 60 s after `f` validators were slow for 4 s, while `f` others are down.
+fn count_chain_quality_timeouts(seed: u64) -> Verdict<u64> {
+    let mut scenario = Scenario::new_reference(seed, 7);
+    scenario.bank_load.as_mut().unwrap().transfers_per_second = 200.0;
+    let mut simulation = start_network(scenario, 4_000)?;
+    let [crashed, delayed]: [ValidatorSet; 2] = [(5..7).into(), (0..2).into()];
+    simulation.start_fault(Fault::Crash(crashed, Crash::Kill))?;
+    simulation.run_for(4_000)?;
+    let delay = Fault::Link {
+        from: delayed,
+        to: simulation.get_all(),
+        effect: LinkEffect::Delay {
+            percent: 100,
+            delay_ms: 800..=800,
+        },
+    };
+    simulation.run_with_fault(delay, 4_000)?;
+    simulation.run_for(20_000)?;
+    let earlier_count = simulation.get_event_count(Event::TimedOutByChainQuality);
+    simulation.run_for(40_000)?;
+    Ok(simulation.get_event_count(Event::TimedOutByChainQuality) - earlier_count)
+}
+
+/// KB921. The delayed leaders stay suspects, so too few validators propose.
+#[test]
+#[should_panic = "L5 still applies"]
+fn a_short_delay_beside_f_crashes_causes_no_later_coin_views() {
+    let counts = [1, 2, 3, 4].map(|seed| count_chain_quality_timeouts(seed).unwrap());
+    assert_eq!(counts, [0; 4], "L5 still applies 20 s after the delay");
 }
