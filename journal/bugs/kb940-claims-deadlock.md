@@ -26,7 +26,7 @@ The condition is needed because two requests with one id can have different clai
 ## The model
 
 The decision is now a function of proved outcomes, without I/O. `claim_model.rs` runs it on real messages, with three gateways and any order of events, and adds failed submissions, outdated lookups, caps, cancellations and crashes.
-It requires one payment, returns within their limit, no timeout without a crash, and no rejection without its cause. CI runs 3,000 seeds for each of four sets of faults, and `DELMORA_TEST_SEED` selects others; 36,000 more of each passed.
+It requires one payment, returns within their limit, no timeout without a crash, and no rejection without its cause. CI runs 3,000 seeds for each of four sets of faults; 36,000 more of each passed.
 Without withdrawals it fails for many seeds of the first 3,000. It does not cover the timers of `predecessors.rs`.
 
 - **Cost.** None for a payment without a race, and an only return takes two slots instead of up to three. A transaction that loses a claim takes a slot for each of its sequences. A rejected return, and a recognized resend with a permanent id, take a permanent id.

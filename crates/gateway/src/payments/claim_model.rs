@@ -656,11 +656,8 @@ impl Model {
     }
 }
 
-/// `DELMORA_TEST_SEED` selects another range of seeds.
 fn run_seeds(faults: Faults) {
-    let first_seed = std::env::var("DELMORA_TEST_SEED")
-        .map_or(0, |text| text.parse::<u64>().unwrap() * SEED_COUNT);
-    for seed in first_seed..first_seed + SEED_COUNT {
+    for seed in 0..SEED_COUNT {
         let run_model = || {
             let mut model = Model::new(seed, faults);
             model.run_events(6);
