@@ -167,6 +167,8 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB946](kb946-resends-outlast-their-requests.md) | After a halt, resends kept every answer `PDNG` | Fixed |
 | [KB947](kb947-rejected-form-is-confirmed.md) | A rejected form could get `ACSC` after its correction | Fixed |
 | [KB948 and KB949](kb948-faults-of-the-ordered-claims.md) | Further faults of the claims | Fixed |
+| [KB950](kb950-slow-fsyncs-on-one-disk.md) | 100 validators on one disk do not recover from 10 s of slow fsyncs | Open |
+| [KB951](kb951-one-bank-waits-for-its-region.md) | One small bank waited until its frozen region returned | Open |
 
 ## Open and partly fixed before that release
 
