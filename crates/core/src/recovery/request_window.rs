@@ -19,6 +19,14 @@ const RECORD_LIFETIME_MS: u64 = 8_000;
 /// Further requests are not recorded until earlier records expire.
 const MAX_RECORD_COUNT: usize = 16 * MAX_SIZE;
 
+const SMALL_BATCH_BYTES: usize = 16_000;
+
+/// Returns whether a block of `max_block_bytes` that lacks `missing_count` batches has mostly small ones.
+/// The window counts batches, so it would spread their few bytes over many round trips.
+pub(super) fn has_small_batches(missing_count: usize, max_block_bytes: usize) -> bool {
+    missing_count > (max_block_bytes / SMALL_BATCH_BYTES).clamp(64, 1_024)
+}
+
 /// How a copy of a batch has arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Arrival {
@@ -141,6 +149,13 @@ mod tests {
             let sizes = [true, false].map(|is_queued| window.get_size(is_queued, 640_000));
             assert_eq!(sizes, expected_sizes);
         }
+    }
+
+    #[test]
+    fn only_many_missing_batches_for_the_block_size_are_small() {
+        let blocks = [(60, 200_000), (500, 32_000_000), (200, 600_000)];
+        let verdicts = blocks.map(|(count, block_bytes)| has_small_batches(count, block_bytes));
+        assert_eq!(verdicts, [false, false, true]);
     }
 
     #[test]

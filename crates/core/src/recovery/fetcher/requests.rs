@@ -11,6 +11,7 @@ use crate::data::RelayCandidates;
 use crate::data::{DataStore, Pool};
 use crate::message::{Item, MAX_BLOCK_BATCHES};
 use crate::outbox::Outbox;
+use crate::recovery::request_window::has_small_batches;
 use crate::recovery::sync::get_last_distant_slot;
 use crate::timers::Timer;
 use crate::timing::{self, Timing};
@@ -19,12 +20,12 @@ use crate::{Event, Message, Role};
 /// Liveness must not depend on the failure detector, so one in this many attempts ignores it.
 const ATTEMPTS_PER_PROBE: u32 = 4;
 
-/// Returns the timing of requests for `item`. The window limits those for batches, so they need no
+/// Returns the timing of requests for `item`. The window limits those for batches, so they need little
 /// allowance for a chain that is behind.
 fn get_fetch_timing(context: &Context, item: Item) -> Timing {
     match item {
         Item::Batch(_) => context
-            .get_timing_with(0)
+            .get_timing_with(timing::BEHIND_BATCH_ALLOWANCE_MS)
             .raise_allowance(context.batch_queue_ms),
         Item::Certificate | Item::Manifest(_) => context.get_timing(),
     }
@@ -232,6 +233,10 @@ fn take_due_requests(
     let block_bytes = context.get_parameters().max_block_bytes;
     let mut free_count =
         (store.fetcher.window.get_size(is_queued, block_bytes)).saturating_sub(open_count);
+    let slots = Vec::from_iter(fetches.keys().map(|(slot, _)| *slot));
+    let exempt_slots =
+        (slots.chunk_by(Slot::eq)).filter(|chunk| has_small_batches(chunk.len(), block_bytes));
+    let exempt_slots = Vec::from_iter(exempt_slots.map(|chunk| chunk[0]));
     let mut due = Vec::from_iter(
         (fetches.range_mut(near_items.clone())).filter(|(_, fetch)| fetch.due_ms <= now_ms),
     );
@@ -241,7 +246,8 @@ fn take_due_requests(
     let mut is_blocked = false;
     for (&(slot, item), fetch) in due {
         let is_batch = matches!(item, Item::Batch(_));
-        if is_batch && free_count == 0 {
+        let is_counted = is_batch && !exempt_slots.contains(&slot);
+        if is_counted && free_count == 0 {
             is_blocked = true;
             continue;
         }
@@ -260,8 +266,10 @@ fn take_due_requests(
         if let Item::Batch(digest) = item {
             let queue_ms = timing::get_congestion_wait_ms(reply_delay_ms);
             fetch.due_ms += queue_ms;
-            fetch.expiry_ms = now_ms + timing.get_retry_delay_ms(round_trip_ms, 0) + queue_ms;
-            free_count -= 1;
+            if is_counted {
+                fetch.expiry_ms = now_ms + timing.get_retry_delay_ms(round_trip_ms, 0) + queue_ms;
+                free_count -= 1;
+            }
             store.fetcher.window.record_request(digest, now_ms);
             for peer in &peers {
                 (store.fetcher.reply_delays).record_request(*peer, digest, now_ms);
