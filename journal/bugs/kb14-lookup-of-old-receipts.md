@@ -47,5 +47,5 @@ The credit now grows by three fsyncs beyond 100 ms each, by at most 90%, which p
 | 500 | 87, 91, 92, 91 | 95, 90, 95, 94 |
 | 750 | 38, 58, 54, 55 | 51, 77, 79, 62 |
 
-Seeds 1 and 4 lose 10 s to a coin view at the start, so `the_credit_covers_the_latency_of_slow_disks` uses seed 2. Blocks of 100 kB gained only 3 points.
+Some seeds lose 10 s to a coin view at the start, so `the_credit_covers_the_latency_of_slow_disks` checks the mean of three: about 69% against 60% without the raise. Blocks of 100 kB gained only 3 points.
 With 1,400 ms nothing changes (35% and 37%): a slot then takes longer than the eight active ones last. Blocks over 2 MB get no raise. Real disks were not measured.

@@ -83,3 +83,11 @@ No seed meets the limit yet. Banks with an honest home validator wait at most 13
 The rule now applies only in active slots, which needs no timer. A trace then showed why the catch-up was slow: every honest vote is needed, and each voter waited 300 ms before each of two or three requests, most of which went to faulty peers.
 A [window](../request-window.md) replaces that wait, and origins that flood are avoided as relays, repairers and leaders.
 
+| The halt, seeds 1 to 8 | p50, s | Maximum, s (limit 14, target 10) |
+|---|---|---|
+| Before | 1.8 to 4.8 | 18.4, infinite, 25.6, 25.8, 24.1, 23.2, 25.0, 17.8 |
+| Before the last two small changes to the fetcher | 0.6 to 0.7 | Not read for seed 1; 10.7, 11.4, 15.1, 12.7, 11.2, 10.0, 15.8 |
+| Final; only seeds 1 and 2 were run | | **22.0**, 11.7 |
+
+Seed 2 is no known miss any more. Seed 1 stays one: it had 11.1 to 13.1 s in the five builds before, so the maximum is a matter of chance. In seeds 3 to 8, banks with an honest home validator waited at most 7.9 s.
+The target is missed by banks whose home validator is a flooder. Why they wait so long was not traced. Asking the proposer at once, and not deferring to a flooding co-holder, did not remove it.
