@@ -159,6 +159,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB900](kb900-large-file-at-a-faulty-validator.md) | A faulty validator more than doubles the time of a file of several windows | Open |
 | [KB910](kb910-unread-probes-fill-the-reserve.md) | Three clients that read no responses locked the others out | Fixed |
 | [KB920](kb920-pools-behind-a-stalled-slot.md) | Certified blocks behind a stalled slot filled the pools | Fixed |
+| [KB921](kb921-suspects-beside-crashes.md) | A short delay beside crashes causes coin views for minutes | Open |
 | [KB930](kb930-flood-on-a-slow-link.md) | Invented entries that fill a slow link delay a statement | Open |
 | [KB931](kb931-lookup-waits-for-a-further-validator.md) | A lookup of unused ids waits for a faulty further validator | Partly fixed |
 | [KB932](kb932-one-slow-bulk-connection.md) | A distant observer fell behind in spite of its six connections | Fix unconfirmed |
