@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use delmora_types::Configuration;
 use delmora_types::api::{ConfigurationProofPage, TransferResult};
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Configuration, Slot};
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
@@ -105,6 +105,17 @@ impl Pool {
             self.update_configuration(endpoint),
         )
         .await
+    }
+
+    /// Fails if a stream has verified `slot` with the validators of an earlier configuration. Its endpoint has
+    /// that slot, so it must supply the proof in [`Self::explain_failure`].
+    pub fn check_known_signers(&self, slot: Slot) -> Result<(), RequestError> {
+        match self.verifier.lacks_configuration(slot) {
+            true => Err(RequestError::Invalid(format!(
+                "the configuration of slot {slot} has no proof, although a proved slot commits to it"
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// Returns whether `endpoint` proves a configuration after `known_number` that may explain the

@@ -28,25 +28,26 @@ pub struct BlockFollower {
 
 impl BlockFollower {
     pub(crate) fn new(pool: Arc<Pool>, first_slot: Slot, last_slot: Option<Slot>) -> Self {
-        Self::from_range(pool, first_slot, last_slot, None)
+        Self::from_range(pool, first_slot, last_slot, false)
     }
 
-    /// Like [`Self::new`] without an end, for a reader that has another way to catch up.
-    pub(crate) fn with_unproved_limit(pool: Arc<Pool>, first_slot: Slot) -> Self {
-        Self::from_range(pool, first_slot, None, Some(UNPROVED_LIMIT))
+    /// Like [`Self::new`] without an end, for a reader that executes the blocks and has another way to catch up.
+    pub(crate) fn for_observer(pool: Arc<Pool>, first_slot: Slot) -> Self {
+        Self::from_range(pool, first_slot, None, true)
     }
 
     fn from_range(
         pool: Arc<Pool>,
         first_slot: Slot,
         last_slot: Option<Slot>,
-        unproved_limit: Option<(usize, u64)>,
+        is_executed: bool,
     ) -> Self {
         let first_slot = first_slot.max(Slot(1));
         let cursor = BlockCursor {
             chain: ChainVerifier::new(pool.verifier.clone(), first_slot),
             last_slot,
-            unproved_limit,
+            unproved_limit: is_executed.then_some(UNPROVED_LIMIT),
+            is_executed,
         };
         Self {
             follower: Follower::new(pool, cursor, first_slot, last_slot),

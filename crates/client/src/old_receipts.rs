@@ -1,4 +1,4 @@
-//! A quorum's proof for receipts of old blocks. Any `f + 1` keys of a set that has ended can sign a false
+//! A quorum's proof for the outcomes of old blocks. Any `f + 1` keys of a set that has ended can sign a false
 //! outcome of its slots, and hide that end from a client that reaches no honest validator.
 
 use std::collections::BTreeMap;
@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use delmora_types::api::{EvidenceVerifier, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ChainProof, Hash, Slot, SlotProof};
+use delmora_types::{ChainProof, Configuration, Hash, Slot, SlotProof};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::pool::Pool;
+use crate::pool::{Pool, Tip};
 use crate::slots::{request_chain_proof, request_slot_proof};
 
 /// `f + 1` signatures prove the outcomes of a block for this long after its timestamp.
@@ -48,6 +48,63 @@ async fn request_quorum_hash(
     Ok(None)
 }
 
+/// Returns whether `endpoint` has a quorum's proof of `chain_hash`, and fails if that proves another.
+async fn is_signed_by_quorum(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    slot: Slot,
+    chain_hash: Option<Hash>,
+) -> Result<bool, RequestError> {
+    match request_quorum_hash(pool, endpoint, slot).await? {
+        None => Ok(false),
+        hash if hash == chain_hash => Ok(true),
+        _ => Err(RequestError::Invalid(format!(
+            "a quorum has signed other outcomes of slot {slot}"
+        ))),
+    }
+}
+
+/// Call it before outcomes through `tip` are released, for whose `chain_hash` `endpoint` has sent only `f + 1`
+/// signatures. Before protocol version 4 it can only ask every endpoint whether their set has ended.
+pub(crate) async fn confirm_old_outcomes(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    Tip { slot, timestamp_ms }: Tip,
+    chain_hash: Option<Hash>,
+) -> Result<(), RequestError> {
+    if timestamp_ms >= get_unix_time_ms().saturating_sub(MAX_MINORITY_AGE_MS) {
+        return Ok(());
+    }
+    if (pool.verifier.get_switch_slot()).is_none_or(|switch_slot| slot < switch_slot) {
+        let get_number = || pool.verifier.with_configuration(Configuration::get_number);
+        let known_number = get_number();
+        pool.synchronize_configuration().await;
+        return (get_number() == known_number).then_some(()).ok_or_else(|| {
+            RequestError::Invalid(format!(
+                "the proof of slot {slot} was verified without the configurations after number {known_number}"
+            ))
+        });
+    }
+    (is_signed_by_quorum(pool, endpoint, slot, chain_hash).await?).then_some(()).ok_or_else(|| {
+        RequestError::Transport(format!(
+            "slot {slot} is over a minute old, and it has no quorum's proof of those outcomes; repeat this once the chain runs"
+        ))
+    })
+}
+
+/// Like [`confirm_old_outcomes`], for a verified `proof` with any number of signatures.
+pub(crate) async fn confirm_old_proof(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    proof: &SlotProof,
+) -> Result<(), RequestError> {
+    if pool.verifier.is_permanent(proof) {
+        return Ok(());
+    }
+    let (tip, chain_hash) = (Tip::from(&proof.header), compute_chain_hash(proof));
+    confirm_old_outcomes(pool, endpoint, tip, chain_hash).await
+}
+
 /// Gives `status`, without a proof, to each of the verified `results` whose receipt is of an old block that
 /// `endpoint` does not prove by a quorum. Returns whether there is one.
 ///
@@ -80,13 +137,8 @@ pub(crate) async fn remove_unconfirmed_receipts(
     }
     proofs.retain(|_, proof| !pool.verifier.is_permanent(proof));
     let find_unconfirmed = |(slot, proof): (Slot, Arc<SlotProof>)| async move {
-        match request_quorum_hash(pool, endpoint, slot).await? {
-            None => Ok(Some(slot)),
-            hash if hash == compute_chain_hash(&proof) => Ok(None),
-            _ => Err(RequestError::Invalid(format!(
-                "a quorum has signed other outcomes of slot {slot}"
-            ))),
-        }
+        let is_signed = is_signed_by_quorum(pool, endpoint, slot, compute_chain_hash(&proof));
+        Ok::<_, RequestError>((!is_signed.await?).then_some(slot))
     };
     let requests = Vec::from_iter(proofs.into_iter().map(find_unconfirmed));
     let slots: Vec<_> = (stream::iter(requests).buffer_unordered(CONCURRENT_REQUEST_COUNT))

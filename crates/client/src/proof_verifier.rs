@@ -8,9 +8,9 @@ use arc_swap::ArcSwap;
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
-    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, FinalizedBlock, Genesis,
-    GenesisVerifier, Hash, MemberId, Parameters, Receipt, Result, SignatureSet, Slot,
-    SlotCommitment, SlotProof, Transfer, Verifier,
+    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, ExecutionProof,
+    FinalizedBlock, Genesis, GenesisVerifier, Hash, MemberId, Parameters, Receipt, Result,
+    SignatureSet, Slot, SlotCommitment, SlotProof, Transfer, Verifier,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -18,6 +18,21 @@ use tokio::sync::Notify;
 use crate::proof_store::ProofStore;
 
 const CACHED_SLOT_COUNT: u64 = 1024;
+/// A correct validator sends fewer steps than a window has slots, since an older slot has an anchor.
+const MAX_RECEIVED_STEP_COUNT: usize = 256;
+
+/// Refuses a validator's `proof` that is padded with the steps of later slots. They verify, but a file that
+/// holds them can exceed its limit on a line.
+pub(crate) fn check_step_count(proof: &SlotProof) -> Result<()> {
+    match &proof.execution {
+        ExecutionProof::Chain { steps, .. } if steps.len() > MAX_RECEIVED_STEP_COUNT => {
+            let count = steps.len();
+            let reason = format!("expected at most {MAX_RECEIVED_STEP_COUNT}, found {count}");
+            Err(Error::reject_field("steps", reason))
+        }
+        _ => Ok(()),
+    }
+}
 
 /// Verifies proofs of one network. Clients that share it check each slot's signatures once, and
 /// add the configurations that they learn.
@@ -267,6 +282,12 @@ impl ProofVerifier {
             .is_some_and(|(first, last)| first + window <= last)
     }
 
+    /// Returns whether verified slots show that `slot` is of a configuration after the latest known (G3).
+    pub(crate) fn lacks_configuration(&self, slot: Slot) -> bool {
+        let window = self.genesis.get_parameters().window;
+        (self.outdated_slots.lock()).is_some_and(|(first, _)| first + window < slot)
+    }
+
     /// `commitment` must be proved, which a block's certificate does not do.
     pub(crate) fn record_commitment(&self, slot: Slot, commitment: Option<&SlotCommitment>) {
         let history = self.history.load();
@@ -343,6 +364,7 @@ impl ProofVerifier {
     /// signatures are then neither checked nor kept. Each validator sends other signatures.
     /// Only a permanent proof replaces a cached one.
     pub(crate) fn accept_slot_proof(&self, proof: &mut Arc<SlotProof>) -> Result<()> {
+        check_step_count(proof)?;
         let mut cached = self.lock_cache_entry(proof.header.slot);
         match &*cached {
             Some(cached)

@@ -8,6 +8,7 @@ use delmora_types::{
 };
 
 use crate::ProofVerifier;
+use crate::proof_verifier::check_step_count;
 
 pub(crate) struct ResultVerifier<'a> {
     verifier: &'a ProofVerifier,
@@ -90,7 +91,7 @@ impl EvidenceVerifier for ResultVerifier<'_> {
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
         match &self.last_proofs {
             Some([_, verified]) if std::ptr::eq(&**verified, proof) => Ok(()),
-            _ => self.verifier.verify_slot_proof(proof),
+            _ => check_step_count(proof).and_then(|()| self.verifier.verify_slot_proof(proof)),
         }
     }
 

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::old_receipts::confirm_old_proof;
 use crate::signing::sign_record;
 use crate::{Client, Error};
 
@@ -149,6 +150,7 @@ impl Client {
                 .map_err(RequestError::from_invalid)?;
             let slot = proof.slot_proof.header.slot;
             check_selection((slot, &proof.account.cycles), (min_slot, cycle))?;
+            confirm_old_proof(pool, endpoint, &proof.slot_proof).await?;
             Ok(proof)
         };
         // No proof shows that an account is absent, so only every listed validator's 404 ends the read.
@@ -204,6 +206,7 @@ impl Client {
                 .map_err(RequestError::from_invalid)?;
             let cycles = get_cycles(&proved);
             check_selection((proved.slot_proof.header.slot, cycles), (min_slot, cycle))?;
+            confirm_old_proof(pool, endpoint, &proved.slot_proof).await?;
             Ok(proved)
         };
         let (_, proved) = pool

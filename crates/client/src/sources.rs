@@ -51,7 +51,7 @@ impl Sources {
     /// Follows the proved blocks from `first_slot` on. It leaves a stream with many large blocks that
     /// lack a proof, since range sync supplies those.
     pub fn follow_blocks(&self, first_slot: Slot) -> BlockFollower {
-        BlockFollower::with_unproved_limit(self.0.clone(), first_slot)
+        BlockFollower::for_observer(self.0.clone(), first_slot)
     }
 
     /// Adds the configurations that any source proves to the verifier.

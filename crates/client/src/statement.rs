@@ -15,6 +15,7 @@ use crate::Error;
 use crate::error::RequestError;
 use crate::failover::timing::STATEMENT_TIMEOUT;
 use crate::frame_stream::{Follower, FrameStream, Link, Part, PartReader};
+use crate::old_receipts::confirm_old_proof;
 use crate::pool::{Pool, Tip};
 
 /// Entries without a proof are confirmed after this much memory, or after two blocks if that is more.
@@ -85,6 +86,9 @@ impl PartReader for StatementReader {
                 confirmed_bytes = unproved_bytes;
             }
             if let Some(part) = self.accept_frame(frame)? {
+                let (pool, endpoint) = (&self.link.pool, self.link.endpoint);
+                pool.check_known_signers(part.get_last_slot())?;
+                confirm_old_proof(pool, endpoint, &part.last_slot_proof).await?;
                 return Ok(Part {
                     tip: Tip::from(&part.last_slot_proof.header),
                     item: part,

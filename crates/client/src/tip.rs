@@ -7,8 +7,9 @@ use delmora_types::api::EvidenceVerifier;
 use delmora_types::api::{Health, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainProof, Configuration, Slot};
-use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
@@ -21,6 +22,8 @@ use crate::pool::{Pool, Tip};
 use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
 
 const CLOCK_TOLERANCE_MS: u64 = 1_000;
+/// How long a read of the current slot awaits each listed validator, whatever the others state.
+const TIP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the finalized slot that `endpoint` states and proves.
 async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, RequestError> {
@@ -181,20 +184,34 @@ pub(crate) async fn find_tip(
 }
 
 /// Implements [`crate::Client::wait_for_current_slot`]. A timestamp shows nothing to a clock that is behind,
-/// and a status has no proof, so both are required.
+/// and a status has no proof, so both are required. A faulty validator can supply both, so the others are asked too.
 pub(crate) async fn wait_for_current_slot(pool: &Pool) -> Result<Slot, Error> {
     let stated = tokio::time::timeout(
         pool.read_timeout.max(REQUEST_TIMEOUT),
         wait_for_stated_tip(pool),
     );
-    let (stamped_slot, stated_slot) =
-        tokio::try_join!(wait_for_later_timestamp(pool), async { Ok(stated.await) })?;
+    let (stamped_slot, stated_slot, highest_slot) = tokio::try_join!(
+        wait_for_later_timestamp(pool),
+        stated.map(Ok),
+        find_highest_slot(pool).map(Ok)
+    )?;
     let stated_slot = stated_slot.map_err(|_| Error::Unavailable {
         last_failure: format!(
             "no listed validator states that it is current, although slot {stamped_slot} is stamped after this machine's time; these validators lag, and this clock is behind"
         ),
     })?;
-    Ok(stamped_slot.max(stated_slot))
+    Ok(stamped_slot.max(stated_slot).max(highest_slot))
+}
+
+/// Returns the highest slot that an endpoint proves within [`TIP_TIMEOUT`]. It skips those that have just timed out.
+async fn find_highest_slot(pool: &Pool) -> Slot {
+    let requests = (0..pool.connections.len())
+        .filter(|endpoint| !pool.has_recent_timeout(*endpoint))
+        .map(|endpoint| apply_timeout(TIP_TIMEOUT, request_tip(pool, endpoint)));
+    let tips = join_all(requests).await.into_iter().flatten();
+    let mut highest_tip = pool.highest_tip.lock();
+    *highest_tip = tips.fold(*highest_tip, Tip::max);
+    highest_tip.slot
 }
 
 /// Returns the proved tip of the first endpoint that passes [`wait_until_current`]. It has no timeout.

@@ -12,6 +12,7 @@ use crate::ChainVerifier;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::frame_stream::{FrameStream, Link, Part, PartReader};
+use crate::old_receipts::confirm_old_outcomes;
 use crate::pool::Tip;
 
 #[derive(Clone)]
@@ -20,6 +21,8 @@ pub(super) struct BlockCursor {
     pub last_slot: Option<Slot>,
     /// A stream fails if it exceeds both this many blocks and this many bytes without a proof.
     pub unproved_limit: Option<(usize, u64)>,
+    /// Whether the reader executes the blocks, which gives it their outcomes and their validators.
+    pub is_executed: bool,
 }
 
 enum Feed {
@@ -80,8 +83,12 @@ impl PartReader for BlockReader {
             (self.link.pool.verifier).record_commitment(block.link.slot, commitment.as_ref());
         }
         let proof = cursor.chain.get_proof().expect("a slot is proved").clone();
+        let tip = Tip::from(blocks[blocks.len() - 1].block.get_header());
+        if !cursor.is_executed {
+            self.confirm_signers(tip, &proof).await?;
+        }
         Ok(Part {
-            tip: Tip::from(blocks[blocks.len() - 1].block.get_header()),
+            tip,
             item: (blocks, proof),
             is_last: cursor.last_slot.is_some_and(|last| proved_slot >= last),
             cursor,
@@ -90,6 +97,22 @@ impl PartReader for BlockReader {
 }
 
 impl BlockReader {
+    /// Fails if the signers of `proof`, or of a block through `tip`, may be of a set that has ended.
+    async fn confirm_signers(&self, tip: Tip, proof: &ChainProof) -> Result<(), RequestError> {
+        let pool = &self.link.pool;
+        pool.check_known_signers(tip.slot)?;
+        let history = pool.verifier.get_history();
+        match proof {
+            ChainProof::Checkpoint(checkpoint)
+                if !checkpoint.has_quorum(history.get_signers(tip.slot).0) =>
+            {
+                let chain_hash = Some(checkpoint.chain_hash);
+                confirm_old_outcomes(pool, self.link.endpoint, tip, chain_hash).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn receive_item(&mut self) -> Result<(), RequestError> {
         let (link, last_slot) = (&self.link, self.cursor.last_slot);
         let chain = &mut self.cursor.chain;
@@ -167,6 +190,7 @@ mod tests {
             chain: ChainVerifier::new(verifier, Slot(1)),
             last_slot: Some(last_slot),
             unproved_limit: None,
+            is_executed: false,
         };
         BlockReader {
             feed: Feed::Striped(Stripes::new(link.clone(), Slot(1), Some(last_slot))),

@@ -12,12 +12,15 @@ use delmora_types::dealer::DealtNetwork;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
-    ChainProof, Checkpoint, CommitCertificate, Configuration, ExecutionProof, FinalizedBlock, Hash,
-    Manifest, Outcome, ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex,
-    View, build_attestation_message, build_checkpoint_message, build_commit_message,
-    build_execution_message,
+    ChainProof, ChainStep, Checkpoint, CommitCertificate, Configuration, ExecutionProof,
+    FinalizedBlock, Hash, Manifest, Outcome, ReceiptBuilder, Slot, SlotProof, StatementTree,
+    Transfer, TransferKey, ValidatorIndex, View, build_attestation_message,
+    build_checkpoint_message, build_commit_message, build_execution_message,
 };
 use parking_lot::Mutex;
+
+/// A block of this age has the execution votes of a quorum.
+const QUORUM_AGE_MS: u64 = 50_000;
 
 pub(super) struct State {
     pub is_halted: bool,
@@ -120,9 +123,7 @@ impl Chain {
         state
             .statement_trees
             .push(state.ledger.state.get_statements().clone());
-        let has_quorum = self.lag_ms.load(Ordering::Relaxed) > 0
-            && !self.withholds_quorum.load(Ordering::Relaxed);
-        let results = build_results(&self.keys, &finalized, has_quorum);
+        let results = build_results(&finalized, self.prove_slot(&finalized));
         for ((transfer, outcome), result) in finalized.iter_outcomes().zip(results) {
             let is_used = outcome.uses_id();
             state
@@ -163,6 +164,37 @@ impl Chain {
                 signatures,
             },
         }
+    }
+
+    /// Returns the execution votes of `f + 1`, or those of a quorum for a block that is stamped in the past.
+    pub fn prove_slot(&self, finalized: &FinalizedBlock) -> Arc<SlotProof> {
+        let (keys, mut slot_proof) = (&self.keys, self.keys.prove_slot(finalized));
+        let age_ms = get_unix_time_ms().saturating_sub(slot_proof.header.timestamp_ms);
+        let has_quorum = (self.lag_ms.load(Ordering::Relaxed) > 0 || age_ms > QUORUM_AGE_MS)
+            && !self.withholds_quorum.load(Ordering::Relaxed);
+        if let ExecutionProof::Votes { signatures, .. } =
+            &mut Arc::make_mut(&mut slot_proof).execution
+            && has_quorum
+        {
+            let (link, block_hash) = (finalized.link, finalized.block.get_block_hash());
+            let network_id = keys.genesis.get_network_id();
+            let message =
+                build_execution_message(&network_id, link.slot, &block_hash, &link.chain_hash);
+            *signatures = keys.sign_message(&message, keys.genesis.get_quorum());
+        }
+        slot_proof
+    }
+
+    /// Replaces the execution votes of `proof` by the steps to a checkpoint of the latest slot.
+    pub fn pad_slot_proof(&self, proof: &mut SlotProof) {
+        let blocks = &self.state.lock().blocks;
+        let later_blocks = &blocks[proof.header.slot.0 as usize..];
+        let signer_count = self.keys.genesis.get_quorum();
+        proof.execution = ExecutionProof::Chain {
+            commitment: *proof.get_commitment().expect("the slot has a commitment"),
+            steps: later_blocks.iter().map(ChainStep::from).collect(),
+            proof: Box::new(self.build_checkpoint(blocks[blocks.len() - 1].link, signer_count)),
+        };
     }
 
     pub fn build_checkpoint(&self, link: ChainLink, signer_count: usize) -> ChainProof {
@@ -224,22 +256,12 @@ impl Chain {
     }
 }
 
-/// Returns a `finalized` result for every transfer of `finalized`, with the execution votes of a quorum or of `f + 1`.
+/// Returns a `finalized` result for every transfer of `finalized`.
 pub(super) fn build_results(
-    keys: &DealtNetwork,
     finalized: &FinalizedBlock,
-    has_quorum: bool,
+    slot_proof: Arc<SlotProof>,
 ) -> Vec<TransferResult> {
-    let (builder, mut slot_proof) = (ReceiptBuilder::new(finalized), keys.prove_slot(finalized));
-    if let ExecutionProof::Votes { signatures, .. } = &mut Arc::make_mut(&mut slot_proof).execution
-        && has_quorum
-    {
-        let (link, block_hash) = (finalized.link, finalized.block.get_block_hash());
-        let network_id = keys.genesis.get_network_id();
-        let message =
-            build_execution_message(&network_id, link.slot, &block_hash, &link.chain_hash);
-        *signatures = keys.sign_message(&message, keys.genesis.get_quorum());
-    }
+    let builder = ReceiptBuilder::new(finalized);
     let results = finalized
         .block
         .iter_transfers()

@@ -87,7 +87,7 @@ impl Validator {
                     genesis.get_quorum() - 1,
                 );
                 let forged = MemoryLedger::new(genesis).append_block(forged);
-                return build_results(&self.chain.keys, &forged, false);
+                return build_results(&forged, self.chain.keys.prove_slot(&forged));
             }
             _ => {}
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use delmora_types::api::{
     BlockStreamItem, ConfigurationProofPage, Health, LookupRequest, StatementRange, Status,
-    SubmitResponse, ValidatorState,
+    SubmitResponse, TransferResult, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainProof, MemberId, PostDatedTimes, Slot, ValidatorIndex};
@@ -54,7 +54,12 @@ impl Validator {
                 .split('&')
                 .find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
         };
-        let encode_results = |results| {
+        let encode_results = |mut results: Vec<TransferResult>| {
+            if behavior == Behavior::PaddedSlotProofs {
+                for receipt in results.iter_mut().flat_map(|result| &mut result.receipt) {
+                    (self.chain).pad_slot_proof(Arc::make_mut(&mut receipt.slot_proof));
+                }
+            }
             SubmitResponse { results }.encode_partially(|proofs| {
                 proofs.retain(|_| behavior != Behavior::OmittedSlotProofs);
             })
@@ -124,7 +129,7 @@ impl Validator {
                     _ => slot.trim_end_matches("/proof").parse().map(Slot),
                 };
                 self.get_block(slot.expect("the client sends a slot"), behavior)
-                    .and_then(|block| borsh::to_vec(&self.chain.keys.prove_slot(&block)).ok())
+                    .and_then(|block| borsh::to_vec(&self.chain.prove_slot(&block)).ok())
                     .ok_or(StatusCode::NOT_FOUND)
             }
             "/v1/blocks" => {

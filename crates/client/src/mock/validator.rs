@@ -38,6 +38,8 @@ pub enum Behavior {
     WithheldConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
     OmittedSlotProofs,
+    /// Proves the outcomes of each receipt by the steps to its latest slot.
+    PaddedSlotProofs,
     /// Answers each request for a slot's proof with that of slot 1.
     FirstSlotProofs,
     /// Keeps its sockets open and answers nothing.

@@ -3,6 +3,7 @@
 mod bundles;
 mod configurations;
 mod connections;
+mod ended_sets;
 mod expiries;
 mod external_keys;
 mod failover;

@@ -174,3 +174,16 @@ async fn a_part_that_exceeds_the_unproved_limit_twice_is_kept() {
     let counts = part.iter_slots().map(|slot| slot.transfers.len());
     assert_eq!(counts.sum::<usize>(), transfer_count);
 }
+
+/// KB1011. Each slot since a receipt can add a valid step to its proof, which a receipts file must hold in one line.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_whose_proof_is_padded_with_later_slots_is_fetched_from_another_validator() {
+    let network = MockNetwork::start(4).await;
+    let transfer = create_transfer(&network);
+    (network.finalize_transfers(std::slice::from_ref(&transfer))).await;
+    network.finalize_with_lags(&[0; 1000]);
+    network.set_behavior(0, Behavior::PaddedSlotProofs);
+    let finality = expect_finality(start_client(&network).submit_transfer(transfer).await);
+    let byte_count = serde_json::to_vec(&finality.receipt).unwrap().len();
+    assert!(byte_count < 10_000, "the receipt has {byte_count} bytes");
+}
