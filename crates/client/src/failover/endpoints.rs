@@ -12,9 +12,9 @@ use super::ranking::Ranking;
 use super::timing::{
     CANARY_BACKOFF, COLD_RESPONSE_TIME, CONNECTION_CHECK_INTERVAL, FAILURE_PENALTY, FAULT_WEIGHT,
     IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE, MAX_REQUEST_TIMEOUT, MOVE_PAUSE_ALLOWANCE,
-    PROOF_POLL_TIMEOUT, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
-    ROUND_TRIP_GROWTH_DIVISOR, SLOT_TOLERANCE, estimate_response_time, get_link_delay,
-    get_overload_pause,
+    PARKED_PROBE_INTERVAL, PROOF_POLL_TIMEOUT, RECOVERY_PROBE_INTERVAL, REGION_PENALTY,
+    REQUEST_TIMEOUT, RETRY_BACKOFF, ROUND_TRIP_GROWTH_DIVISOR, SLOT_TOLERANCE,
+    estimate_response_time, get_link_delay, get_overload_pause,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -128,8 +128,9 @@ struct Probe {
 pub(super) struct Endpoints {
     pub states: Vec<EndpointState>,
     pub ranking: Ranking,
-    /// The highest slot of any receipt or chain proof.
+    /// The highest slot of any receipt or chain proof, and when a chain proof last arrived.
     pub proved_slot: Slot,
+    pub proved_at: Time,
     /// How long a probe can wait behind the bank's own requests.
     pub own_delay: Duration,
     probes: BTreeMap<RequestId, Probe>,
@@ -174,6 +175,7 @@ impl Endpoints {
             states: vec![state; regions.len()],
             ranking: Ranking::new(regions),
             proved_slot: Slot(0),
+            proved_at: Time::ZERO,
             own_delay: Duration::ZERO,
             probes: BTreeMap::new(),
             drained_at: Time::ZERO,
@@ -228,9 +230,13 @@ impl Endpoints {
         }
     }
 
-    /// Returns the standbys of `active`. Failed ones rotate through the other endpoints.
+    /// Returns the standbys of `active`. Failed ones rotate through the other endpoints. A parked one
+    /// does not fail again, so it comes last.
     pub fn select_standbys(&self, active: EndpointIndex) -> Vec<EndpointIndex> {
         let mut standbys = self.ranking.list_alternatives(active);
+        if standbys.len() > STANDBY_COUNT {
+            standbys.sort_by_key(|&endpoint| self.states[endpoint].is_parked);
+        }
         standbys.truncate(STANDBY_COUNT);
         standbys
     }
@@ -345,8 +351,35 @@ impl Endpoints {
         }
     }
 
+    /// Cancels the open probes of `endpoint`, whose connection is replaced.
+    pub fn cancel_probes(&mut self, endpoint: EndpointIndex, outbox: &mut Outbox) {
+        let probes = (self.probes).extract_if(.., |_, probe| probe.endpoint == endpoint);
+        (outbox.actions).extend(probes.map(|(id, _)| Action::Cancel(id)));
+    }
+
+    /// Probes a parked endpoint again on the same connection, in case only its overdue probe was lost.
+    pub fn repeat_overdue_probe(&mut self, endpoint: EndpointIndex, outbox: &mut Outbox) {
+        let due_at = self.get_probe_time(endpoint, PARKED_PROBE_INTERVAL);
+        if self.states[endpoint].is_parked
+            && self.find_status_request(endpoint).is_none()
+            && outbox.poll_timer(due_at + self.states[endpoint].link_delay)
+        {
+            let (request, sent_at) = (Request::Status, outbox.now);
+            self.states[endpoint].probed_at = Some(sent_at);
+            self.start_probe(
+                Probe {
+                    endpoint,
+                    request,
+                    sent_at,
+                },
+                outbox,
+            );
+        }
+    }
+
+    /// Returns whether a status request to `endpoint` awaits its answer, also beyond its timeout.
     pub fn has_open_status_request(&self, endpoint: EndpointIndex) -> bool {
-        self.find_status_request(endpoint).is_some()
+        self.states[endpoint].is_parked || self.find_status_request(endpoint).is_some()
     }
 
     fn find_status_request(&self, endpoint: EndpointIndex) -> Option<&Probe> {
@@ -373,14 +406,17 @@ impl Endpoints {
     }
 
     /// Ends the probes that have timed out, and parks the endpoints of the status requests among them.
-    pub fn expire_probes(&mut self, outbox: &mut Outbox) {
+    /// The delay of a slow link does not extend the timeout on a broken connection, except that of `active`.
+    pub fn expire_probes(&mut self, active: EndpointIndex, outbox: &mut Outbox) {
         let is_expired = |_: &RequestId, probe: &mut Probe| {
             let poll_timeout = if probe.request == Request::Status {
                 Duration::ZERO
             } else {
                 PROOF_POLL_TIMEOUT
             };
-            let link_delay = self.states[probe.endpoint].link_delay;
+            let state = &self.states[probe.endpoint];
+            let link_delay =
+                state.link_delay * (!state.is_broken || probe.endpoint == active).into();
             outbox.poll_timer(probe.sent_at + poll_timeout + REQUEST_TIMEOUT + link_delay)
         };
         let expired: Vec<_> = self.probes.extract_if(.., is_expired).collect();
@@ -452,6 +488,7 @@ impl Endpoints {
         let state = &mut self.states[probe.endpoint];
         match *result {
             Ok(Response::Status(slot)) => {
+                state.is_parked = false;
                 state.record_probe_time(now - probe.sent_at, self.own_delay, outbox);
                 if state.answered_at.replace(now).is_some() {
                     let sample = now - probe.sent_at;
@@ -472,7 +509,7 @@ impl Endpoints {
             }
             Ok(Response::Proof(Some(slot))) => {
                 state.proved_slot = state.proved_slot.max(slot);
-                self.proved_slot = self.proved_slot.max(slot);
+                (self.proved_slot, self.proved_at) = (self.proved_slot.max(slot), now);
                 return;
             }
             Ok(_) => self.ranking.failure_times[probe.endpoint] = Some(now),

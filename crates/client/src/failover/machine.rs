@@ -476,7 +476,7 @@ impl Failover {
             );
         }
         if self.backlog.is_empty()
-            && self.selector.is_home_recovered(now)
+            && self.selector.is_home_recovered()
             && !self.selector.endpoints.states[HOME].needs_canary
         {
             self.selector.start_route(now, HOME);

@@ -101,6 +101,8 @@ struct Route {
     seal_times: Vec<Time>,
     /// The finalized slot when the current wait for a result began, and the time of that observation.
     baseline: (Slot, Time),
+    /// When the last chain proof before that observation arrived.
+    baseline_proved_at: Time,
     /// It is constant during a stall, so that a late result does not extend it.
     stall_timeout: Duration,
     searches: BTreeMap<FailureKind, Search>,
@@ -216,14 +218,19 @@ impl Selector {
         standbys
     }
 
-    /// Returns whether the home validator is not in use, but appears to work.
-    pub fn is_home_recovered(&self, now: Time) -> bool {
+    /// Returns the time before which the bank neither returns to the home validator nor probes it for that.
+    fn get_return_time(&self) -> Time {
+        (self.endpoints.ranking.avoidances[HOME].ends_at).max(self.return_backoff.ends_at)
+    }
+
+    /// Returns whether the home validator is not in use, but appears to work. An answer from before the
+    /// return time can be many seconds old.
+    pub fn is_home_recovered(&self) -> bool {
         self.route.endpoint != HOME
-            && self.return_backoff.ends_at <= now
+            && self.get_return_time() <= self.endpoints.states[HOME].answered_probe_at
             && self.endpoints.states[HOME].is_current
             && !self.is_home_behind()
             && self.endpoints.states[HOME].impaired_at.is_none()
-            && !self.endpoints.ranking.is_avoided(now, HOME)
     }
 
     /// Records that the active validator delayed transfers, and is about to be left for that.
@@ -306,7 +313,7 @@ impl Selector {
         let waiting_since = waiting_since.map(|since| since.max(self.route.started_at));
         self.endpoints.drain_fault_scores(now, self.route.endpoint);
         self.endpoints.own_delay = get_transmission_time(open_bytes);
-        self.endpoints.expire_probes(outbox);
+        self.endpoints.expire_probes(self.route.endpoint, outbox);
         self.reconnect_parked(outbox);
         self.update_standbys(outbox);
         self.update_timely_position(now);
@@ -339,7 +346,10 @@ impl Selector {
             let is_needed = is_active || !self.route.searches.is_empty();
             if self.endpoints.states[endpoint].end_parking(is_needed, outbox) {
                 outbox.actions.push(Action::Disconnect(endpoint));
+                self.endpoints.cancel_probes(endpoint, outbox);
                 self.route.is_disconnected |= is_active;
+            } else if is_needed {
+                self.endpoints.repeat_overdue_probe(endpoint, outbox);
             }
         }
     }
@@ -388,9 +398,8 @@ impl Selector {
             if outbox.now < endpoints.states[HOME].paused_until {
                 self.return_backoff.start_jittered_delay(outbox);
             }
-            let avoided_until =
-                (endpoints.ranking.avoidances[HOME].ends_at).max(self.return_backoff.ends_at);
-            endpoints.request_status_at(HOME, due_at.max(avoided_until), outbox);
+            let due_at = due_at.max(self.get_return_time());
+            self.endpoints.request_status_at(HOME, due_at, outbox);
         }
     }
 
@@ -422,8 +431,14 @@ impl Selector {
             &self.endpoints.states[route.endpoint],
             self.endpoints.proved_slot,
         );
-        if route.baseline.1 < since.max(route.resolved_at) {
+        // While the validator is silent, the first proof stands in for its claim. If the baseline
+        // followed later ones, no standby could ever prove a slot beyond it.
+        let observed_from = since.max(route.resolved_at);
+        if route.baseline.1 < observed_from
+            && (active.slot_at >= observed_from || route.baseline_proved_at < observed_from)
+        {
             route.baseline = (active.slot.max(proved_slot), active.slot_at);
+            route.baseline_proved_at = self.endpoints.proved_at;
         }
         // The baseline is the validator's own claim. An inflated one would make any stall resemble a halt.
         let search = route.searches.get(&FailureKind::Stalled);

@@ -91,6 +91,8 @@ pub(super) const MAX_FAULT_SCORE: Duration = Duration::from_secs(12);
 pub(super) const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between probes of a validator that has failed.
 pub(super) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between probes of a validator that is needed, while an earlier one is overdue.
+pub(super) const PARKED_PROBE_INTERVAL: Duration = Duration::from_secs(8);
 /// After this much silence a large bank asks the standbys whether they hear its validator.
 pub(super) const WITNESS_DELAY: Duration = Duration::from_millis(100);
 /// The time between those probes of one standby.

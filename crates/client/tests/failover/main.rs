@@ -3,6 +3,7 @@
 mod comparison;
 mod faulty_home;
 mod flow_states;
+mod frozen_validators;
 mod lag;
 mod network;
 mod overload;

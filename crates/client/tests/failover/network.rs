@@ -85,6 +85,7 @@ pub struct Network {
     pub retry_after: Option<Duration>,
     /// The time to each deadline, which only the client heeds.
     pub validity: Option<Duration>,
+    is_bank_stalled: bool,
     pub now_ms: u64,
     pub latencies_ms: BTreeMap<TransferId, u64>,
     pub abandoned: BTreeMap<TransferId, AbandonReason>,
@@ -137,6 +138,7 @@ impl Network {
             interval_ms,
             retry_after: None,
             validity: None,
+            is_bank_stalled: false,
             now_ms: 0,
             latencies_ms: BTreeMap::new(),
             abandoned: BTreeMap::new(),
@@ -237,6 +239,28 @@ impl Network {
         }
     }
 
+    /// Loses the open probes of `endpoint` on a connection that works, as a proxy can.
+    pub fn drop_open_probes(&mut self, endpoint: EndpointIndex) {
+        for open in self.requests.values_mut() {
+            if open.endpoint == endpoint && !matches!(open.request, Request::Submit(_)) {
+                open.response = Some((u64::MAX, Err(Failure::Unavailable)));
+            }
+        }
+    }
+
+    /// Runs while the bank gets no CPU time. Its timers then fire before it reads the responses.
+    pub fn stall_bank(&mut self, duration_ms: u64) {
+        self.is_bank_stalled = true;
+        self.run_for(duration_ms);
+        self.is_bank_stalled = false;
+        self.perform_actions();
+    }
+
+    /// Returns since when the oldest unresolved transfer waits.
+    pub fn find_oldest_submission_ms(&self) -> Option<u64> {
+        self.submission_times_ms.values().next().copied()
+    }
+
     /// Stops the load, and runs until every transfer has ended.
     pub fn drain_transfers(&mut self) {
         self.interval_ms = 0;
@@ -319,7 +343,7 @@ impl Network {
         };
         if let Some((_, result)) = open
             .response
-            .take_if(|(time_ms, _)| *time_ms <= self.now_ms)
+            .take_if(|(time_ms, _)| *time_ms <= self.now_ms && !self.is_bank_stalled)
         {
             if matches!(result, Ok(Response::Submit { .. } | Response::Status(_))) {
                 (self.failover).record_flow_state(
@@ -437,6 +461,9 @@ impl Network {
     }
 
     fn perform_actions(&mut self) {
+        if self.is_bank_stalled {
+            return;
+        }
         let now = Time::from_millis(self.now_ms);
         let is_broken = |endpoint, _| self.broken_connections.contains(&endpoint);
         self.failover.check_connections(now, is_broken);
@@ -481,7 +508,8 @@ impl Network {
                             ends_on_impairment: self.failover.needs_impairment_response(endpoint),
                             silent_peer: self.failover.find_silent_peer(endpoint),
                             flow_state: FlowState::default(),
-                            response: None,
+                            response: (self.broken_connections.contains(&endpoint))
+                                .then_some((u64::MAX, Err(Failure::Unavailable))),
                         },
                     );
                 }

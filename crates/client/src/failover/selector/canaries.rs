@@ -52,7 +52,7 @@ impl Selector {
     /// Returns an endpoint that is due to get a canary: the recovered home validator, or any standby
     /// while the active validator is late for no visible reason.
     pub fn start_canary(&mut self, now: Time) -> Option<EndpointIndex> {
-        let home = self.is_home_recovered(now).then_some(HOME);
+        let home = self.is_home_recovered().then_some(HOME);
         let standbys = self.standbys.iter().copied().filter(|&standby| {
             self.is_standby_checked(standby)
                 && !self.endpoints.ranking.is_region_avoided(now, standby)
@@ -119,7 +119,7 @@ impl Selector {
         }
         endpoint == HOME
             && (!self.is_backlogged || latency <= self.timing.get_late_threshold())
-            && self.is_home_recovered(now)
+            && self.is_home_recovered()
             && latency <= self.latency + self.timing.slot_interval
     }
 
