@@ -492,7 +492,7 @@ fn expired_transfers_have_their_share_of_block_bytes_and_their_last_deadline() {
 }
 
 #[test]
-fn refused_transfers_are_unfinished_and_await_no_result() {
+fn refused_transfers_are_unfinished_and_have_no_result() {
     let measure_load = |verdict| {
         let mut history = build_surge_history();
         history.shards[0].plan.workload.validity_ms = Some(1000);
@@ -505,7 +505,7 @@ fn refused_transfers_are_unfinished_and_await_no_result() {
     );
     assert!(refused.refused_transfers > 0 && unknown.refused_transfers == 0);
     assert_eq!(refused.refused_transfers, refused.unfinished_transfers);
-    assert!(refused.latest_result_after_deadline_ms.unwrap().is_finite());
+    assert_eq!(refused.latest_result_after_deadline_ms, Some(f64::INFINITY));
     assert_eq!(unknown.latest_result_after_deadline_ms, Some(f64::INFINITY));
 }
 

@@ -37,7 +37,7 @@ struct TransferTiming {
     expiry_ms: u32,
     /// Whether it is proved to be over its member's cap. It then has no latency.
     is_over_cap: bool,
-    /// Whether its client's full queue refused it, so that no result is awaited.
+    /// Whether its client's full queue has refused it. A resend can still resolve it.
     is_refused: bool,
 }
 
@@ -159,13 +159,13 @@ pub(super) struct LatencyTable {
     /// The latencies of the arrivals in each interval of `bucket_ms`.
     buckets: Vec<Histogram>,
     bucket_ms: u64,
-    /// Transfers that their client's full queue refused.
+    /// The transfers without a proved result that their client's full queue refused.
     pub refused_count: u64,
     /// The unfinished transfers that are verified to have expired.
     pub expired_count: u64,
     /// Transfers that are verified to be over their member's cap. They count only as planned.
     pub limit_exceeded_count: u64,
-    /// The longest time from an arrival to its first proved result, an expiry included. Refused transfers have none.
+    /// The longest time from an arrival to its first proved result, an expiry included.
     pub max_result_latency_ms: f64,
 }
 
@@ -232,10 +232,6 @@ impl LatencyTable {
     }
 
     fn add_bank(&mut self, arrivals_us: impl Iterator<Item = u64>, completions: &[&Completion]) {
-        self.refused_count += (completions.iter())
-            .filter(|completion| completion.verdict == Verdict::Refused)
-            .map(|completion| u64::from(completion.transfer_count))
-            .sum::<u64>();
         let timings = TransferTiming::list_timings(arrivals_us, completions);
         for equal in timings.chunk_by(|first, second| first == second) {
             let (timing, count) = (equal[0], equal.len() as u32);
@@ -257,12 +253,12 @@ impl LatencyTable {
                     count;
             } else if expiry_ms != UNFINISHED {
                 self.expired_count += u64::from(count);
+            } else if timing.is_refused {
+                self.refused_count += u64::from(count);
             }
             let result_latency_ms =
                 convert_to_ms(timing.get_latency_ms(completion_ms.min(expiry_ms)));
-            if !timing.is_refused {
-                self.max_result_latency_ms = self.max_result_latency_ms.max(result_latency_ms);
-            }
+            self.max_result_latency_ms = self.max_result_latency_ms.max(result_latency_ms);
             get_or_extend(
                 &mut self.buckets,
                 (u64::from(arrival_ms) / self.bucket_ms) as usize,
@@ -419,6 +415,28 @@ mod tests {
         );
         assert_eq!((table.expired_count, table.count_unfinished()), (2, 2));
         assert_eq!(table.max_result_latency_ms, 7400.0);
+    }
+
+    #[test]
+    fn the_latest_result_includes_a_transfer_that_was_refused() {
+        let build_completion = |(verdict, transfer_count, elapsed_ms)| Completion {
+            bank: 0,
+            first_sequence: 0,
+            transfer_count,
+            verdict,
+            elapsed_ms,
+        };
+        for (refused_count, expected) in [(1, (9000.0, 0)), (2, (f64::INFINITY, 1))] {
+            let answers = [
+                (Verdict::Refused, refused_count, 100),
+                (Verdict::Finalized(1), 1, 9100),
+            ];
+            let (completions, mut table) =
+                (answers.map(build_completion), LatencyTable::new(10_000));
+            let arrivals_us = std::iter::repeat_n(100_000, refused_count as usize);
+            table.add_bank(arrivals_us, &Vec::from_iter(&completions));
+            assert_eq!((table.max_result_latency_ms, table.refused_count), expected);
+        }
     }
 
     #[test]

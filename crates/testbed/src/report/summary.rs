@@ -87,7 +87,7 @@ pub struct LoadFigures {
     pub refused_transfers: u64,
     /// Transfers that are verified to be over their member's cap. The latencies omit them.
     pub limit_exceeded_transfers: u64,
-    /// With `validity_ms`, the longest time from a deadline to the proved result of a transfer that was not refused. Negative if all came earlier.
+    /// With `validity_ms`, the longest time from a deadline to the transfer's proved result. Negative if all came earlier.
     pub latest_result_after_deadline_ms: Option<f64>,
     /// p99 of the banks of `shared_home`.
     pub shared_home_p99_ms: Option<f64>,
