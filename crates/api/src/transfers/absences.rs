@@ -5,7 +5,7 @@ use std::time::Duration;
 use delmora_types::api::TransferStatus;
 use delmora_types::{AbsenceCertificate, AbsenceClaim};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::answer::Answer;
 use crate::error::ApiError;
@@ -21,6 +21,10 @@ const SIGNATURE_BYTES: usize = 66;
 /// Half of a client's timeout for a lookup.
 const OPTIONAL_ABSENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const OPTIONAL_ABSENCE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(5);
+/// How long the peers have to attest an absence in a halt, and the least stall that counts as one.
+const HALT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stall of more slot intervals counts as a halt.
+const HALT_SLOT_COUNT: u32 = 4;
 
 /// Lets the `expired` ones of `answers` wait for their proofs while the result lives, or else makes them retryable.
 ///
@@ -49,8 +53,8 @@ pub(super) fn limit_waiting_expiries(
 
 /// Replaces the answer at each index by `expired` with the certificate of its claim, or else makes it retryable.
 ///
-/// From `wait_until` on, an impairment of this validator ends the wait. Otherwise the peers answer within
-/// a round trip, so a request with a short timeout gets its proofs too.
+/// From `wait_until` on, a halt or an impairment of this validator ends the wait, and without `wait_until` a halt
+/// does. Otherwise the peers answer within a round trip, so a request with a short timeout gets its proofs too.
 pub(super) async fn attach_absences(
     state: &State,
     caller: &Caller,
@@ -66,6 +70,7 @@ pub(super) async fn attach_absences(
                 biased;
                 result = certify_absences(state, caller, claims) => result,
                 Some(error) = wait_for_impairment(state, wait_until) => Err(error),
+                error = wait_for_halt(state, wait_until) => Err(error),
             };
             outcome = result.map(|certificates| {
                 for ((index, claim), certificate) in part.iter().zip(certificates) {
@@ -86,7 +91,29 @@ pub(super) async fn attach_absences(
     outcome
 }
 
-/// Returns an error once `wait_until` has passed and the validator is impaired, as each one is in a halt.
+/// Returns an error once [`HALT_TIMEOUT`] and `wait_until` have passed, and the validator finalizes no slot.
+async fn wait_for_halt(state: &State, wait_until: Option<Instant>) -> ApiError {
+    let slot_interval = Duration::from_millis(state.genesis.get_parameters().slot_interval_ms);
+    let min_stall = HALT_TIMEOUT.max(HALT_SLOT_COUNT * slot_interval);
+    let (mut slot, earliest) = (
+        state.chain.get_finalized_slot(),
+        Instant::now() + HALT_TIMEOUT,
+    );
+    sleep_until(wait_until.map_or(earliest, |time| time.max(earliest))).await;
+    loop {
+        // The health is expensive, so a chain that advances does not read it.
+        let previous_slot = std::mem::replace(&mut slot, state.chain.get_finalized_slot());
+        if slot == previous_slot
+            && Duration::from_millis(state.health.get_health().stall_ms) >= min_stall
+        {
+            let detail = format!("the chain is halted at slot {slot}, and no absence was attested");
+            return ApiError::service_unavailable(detail);
+        }
+        sleep(HALT_TIMEOUT / 4).await;
+    }
+}
+
+/// Returns an error once `wait_until` has passed and the validator is impaired.
 async fn wait_for_impairment(state: &State, wait_until: Option<Instant>) -> Option<ApiError> {
     sleep_until(wait_until?).await;
     let mut impairment = state.impairment.subscribe();

@@ -8,7 +8,7 @@ use delmora_api::{Attester, BackendError, ChainReader, HealthReporter, ReceiptSo
 use delmora_execution::MemoryLedger;
 use delmora_mempool::Run;
 use delmora_types::api::{
-    PeerStatus, SlotTrace, StatementPage, StatementSlot, Status, ValidatorState,
+    Health, PeerStatus, SlotTrace, StatementPage, StatementSlot, Status, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -70,6 +70,7 @@ pub struct Ledger {
     /// Runs once, between reading the index and returning the result.
     pub lookup_hook: Option<Box<dyn FnOnce() + Send>>,
     pub unready_reason: Option<String>,
+    pub stall_ms: u64,
     pub peers: Vec<PeerStatus>,
     pub seal_times_ms: Vec<u64>,
     pub registry: Registry,
@@ -387,6 +388,13 @@ impl HealthReporter for MemoryBackend {
             chain_hash: tip.map_or(Hash([0; 32]), |link| link.chain_hash),
             signing_floor: Slot(0),
             peers: ledger.peers.clone(),
+        }
+    }
+
+    fn get_health(&self) -> Health {
+        Health {
+            stall_ms: self.ledger.lock().stall_ms,
+            ..Health::default()
         }
     }
 

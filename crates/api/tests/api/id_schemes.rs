@@ -90,6 +90,7 @@ test_each_scheme! {
     open_attestation_requests_for_history_delay_none_for_the_live_index,
     full_attestation_requests_of_one_client_are_open_concurrently,
     in_a_halt_the_timeout_ends_the_wait_for_an_absence,
+    a_halt_ends_the_wait_for_an_absence_before_any_impairment,
     clients_that_wait_for_a_permit_share_their_assertions,
     no_replay_contradicts_an_answer,
 }
@@ -400,6 +401,27 @@ async fn in_a_halt_the_timeout_ends_the_wait_for_an_absence(scheme: IdScheme) {
     let short = fixture.start_submit(&transfers, 100);
     wait_until(|| short.is_finished()).await;
     assert_eq!(get_statuses(&short.await.unwrap()), [Overloaded]);
+    drop(halted_peers);
+    assert_proved(&fixture, &waiting.await.unwrap()[0], &transfers[0]);
+}
+
+/// KB527. The peers never answer, so only the halt ends the lookup and the short submission.
+async fn a_halt_ends_the_wait_for_an_absence_before_any_impairment(scheme: IdScheme) {
+    let fixture = scheme.start_fixture().await;
+    advance_time(&fixture, WINDOW_MS);
+    let transfers = [sign_payment(&fixture, scheme.build_id(0), 100, 0)];
+    let halted_peers = fixture.backend.attestation_lock.write().await;
+    fixture.backend.ledger.lock().stall_ms = 2000;
+    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
+    let short = fixture.start_submit(&transfers, 100);
+    wait_until(|| short.is_finished()).await;
+    assert_eq!(get_statuses(&short.await.unwrap()), [Overloaded]);
+    let expires_at_ms = transfers[0].as_ref().get_expires_at_ms();
+    let path = format!(
+        "{}?expires_at_ms={expires_at_ms}",
+        build_lookup_path(&transfers[0])
+    );
+    assert_eq!(fixture.get_path(&path).await.status(), 503);
     drop(halted_peers);
     assert_proved(&fixture, &waiting.await.unwrap()[0], &transfers[0]);
 }
