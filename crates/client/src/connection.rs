@@ -138,13 +138,18 @@ impl Connection {
 
     /// Returns once the validator has sent no byte for `timeout` after a probe. A validator that is
     /// busy with a request answers the probe, and on a slow link earlier bytes arrive.
-    pub async fn wait_for_silence(&self, timeout: Duration) -> RequestError {
+    pub async fn wait_for_silence<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        timeout: Duration,
+        send_probe: impl Fn() -> F,
+    ) -> RequestError {
         loop {
             let read_count = self.connector.get_read_count();
             let is_silent = || self.connector.get_read_count() == read_count;
             sleep(SILENCE_PROBE_DELAY).await;
             if is_silent()
-                && let Err(error @ RequestError::Timeout(_)) = self.probe_slot(timeout).await
+                && let Err(error @ RequestError::Timeout(_)) =
+                    apply_timeout(timeout, send_probe()).await
                 && is_silent()
             {
                 return error;

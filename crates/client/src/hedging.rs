@@ -36,12 +36,24 @@ impl Pool {
         timeout: Duration,
         read: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
+        let send_probe = || self.connections[endpoint].get_finalized_slot();
+        (self.read_with_probes(endpoint, timeout, read, send_probe)).await
+    }
+
+    /// Like [`Self::read_while_responsive`], with `send_probe` in place of a status request.
+    pub async fn read_with_probes<T, U, F: Future<Output = Result<U, RequestError>>>(
+        &self,
+        endpoint: EndpointIndex,
+        timeout: Duration,
+        read: impl Future<Output = Result<T, RequestError>>,
+        send_probe: impl Fn() -> F,
+    ) -> Result<T, RequestError> {
         let probe_timeout = self.scale_timeout(REQUEST_TIMEOUT);
         let needs_probes = timeout > probe_timeout * 3 / 2 && self.connections.len() > 1;
         tokio::select! {
             biased;
             result = read => result,
-            error = self.connections[endpoint].wait_for_silence(probe_timeout), if needs_probes => Err(error),
+            error = self.connections[endpoint].wait_for_silence(probe_timeout, send_probe), if needs_probes => Err(error),
         }
     }
 

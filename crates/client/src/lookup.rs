@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use self::confirmation::Confirmer;
 use self::parts::Parts;
 use self::prefetch::Prefetch;
-use self::request::request_lookups;
+use self::request::{probe_lookups, request_lookups};
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
@@ -105,7 +105,8 @@ async fn ask_others(
     let mut missing_count = max_faults;
     let send_request = |endpoint| prefetch.request_lookups(pool, endpoint, &open_keys);
     let ask_endpoint = async |endpoint| {
-        let request = pool.read_while_responsive(endpoint, timeout, send_request(endpoint));
+        let send_probe = || probe_lookups(pool, endpoint, keys[0].key.debtor_member);
+        let request = pool.read_with_probes(endpoint, timeout, send_request(endpoint), send_probe);
         (endpoint, apply_timeout(timeout, request).await)
     };
     let mut answering_endpoints = vec![first];

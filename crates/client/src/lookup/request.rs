@@ -1,9 +1,8 @@
 //! One lookup at one validator.
 
-use delmora_types::AbsenceClaim;
 use delmora_types::api::{LookupRequest, TransferResult, TransferStatus, Verdict};
+use delmora_types::{AbsenceClaim, MemberId, TransferKey};
 
-use crate::LookupKey;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::id_state::IdState;
@@ -11,6 +10,7 @@ use crate::old_receipts::remove_unconfirmed_receipts;
 use crate::pool::Pool;
 use crate::result_verifier::ResultVerifier;
 use crate::results::decode_results;
+use crate::{LookupKey, generate_transfer_id};
 
 pub(crate) async fn request_results(
     pool: &Pool,
@@ -25,6 +25,17 @@ pub(crate) async fn request_results(
         .post_binary(&path, body.into())
         .await?;
     decode_results(pool, endpoint, &response, keys.len()).await
+}
+
+/// Looks up a new id of `debtor_member`, which needs neither a block nor the history.
+pub(super) async fn probe_lookups(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    debtor_member: MemberId,
+) -> Result<(), RequestError> {
+    let id = generate_transfer_id();
+    let keys = [TransferKey { debtor_member, id }.into()];
+    (request_results(pool, endpoint, &keys, false).await).map(drop)
 }
 
 pub(super) async fn request_lookups(
