@@ -7,19 +7,22 @@ use delmora_types::api::{
     EvidenceVerifier, HeadProof, StatementFrame, StatementPart, StatementRange, StatementStart,
     StatementVerifier,
 };
-use delmora_types::size_limits::MAX_FRAME_BYTES;
+use delmora_types::size_limits::get_max_finalized_block_bytes;
 use delmora_types::{Slot, StatementHead};
 use http::StatusCode;
 
 use crate::Error;
 use crate::error::RequestError;
-use crate::failover::timing::STATEMENT_TIMEOUT;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::{SLOT_TOLERANCE, STATEMENT_TIMEOUT};
 use crate::frame_stream::{Follower, FrameStream, Link, Part, PartReader};
 use crate::old_receipts::confirm_old_proof;
 use crate::pool::{Pool, Tip};
 
 /// Entries without a proof are confirmed after this much memory, or after two blocks if that is more.
 const MAX_UNCONFIRMED_BYTES: usize = 32 << 20;
+/// A frame may have this size, or that of a block with its results if that is more.
+const MIN_FRAME_LIMIT_BYTES: usize = 4 << 20;
 /// After a range, a step for each slot with transfers leads to the next proof.
 const MAX_STEP_COUNT: usize = 10_000;
 
@@ -85,7 +88,16 @@ impl PartReader for StatementReader {
                 self.confirm_received_head(entries.slot).await?;
                 confirmed_bytes = unproved_bytes;
             }
-            if let Some(part) = self.accept_frame(frame)? {
+            let entries_slot = match &frame {
+                StatementFrame::Entries(entries) => Some(entries.slot),
+                _ => None,
+            };
+            let part = self.accept_frame(frame)?;
+            if entries_slot.is_some() || part.is_some() {
+                *self.link.unproved_head.lock() =
+                    entries_slot.zip(self.verifier.get_received_head());
+            }
+            if let Some(part) = part {
                 let (pool, endpoint) = (&self.link.pool, self.link.endpoint);
                 pool.check_known_signers(part.get_last_slot())?;
                 confirm_old_proof(pool, endpoint, &part.last_slot_proof).await?;
@@ -96,6 +108,33 @@ impl PartReader for StatementReader {
                     is_last: self.verifier.is_complete(),
                 });
             }
+        }
+    }
+
+    async fn is_disputed(
+        link: Arc<Link>,
+        verifier: StatementVerifier,
+        witness: EndpointIndex,
+    ) -> bool {
+        let Some((slot, head)) = *link.unproved_head.lock() else {
+            return false;
+        };
+        let range = StatementRange {
+            from: slot.next(),
+            to: Some(slot.next()),
+            ..verifier.get_remaining_range()
+        };
+        let link = Link::new(link.pool.clone(), witness);
+        let mut reader = Self::new(link.clone(), StatementVerifier::new(range));
+        // The witness has no start frame after a slot that does not exist.
+        let lacks_slot = async {
+            let result = link.get_connection().get_finalized_slot().await;
+            result.is_ok_and(|finalized_slot| finalized_slot + SLOT_TOLERANCE < slot)
+        };
+        tokio::select! {
+            Ok(StatementFrame::Start(start)) = reader.read_frame() => start.head != head,
+            true = lacks_slot => true,
+            else => false,
         }
     }
 
@@ -120,7 +159,7 @@ impl StatementReader {
     /// Returns the next frame, whose slot proof is verified.
     async fn read_frame(&mut self) -> Result<StatementFrame, RequestError> {
         let StatementRange { member, from, to } = self.verifier.get_remaining_range();
-        let (link, max_bytes) = (&self.link, self.get_max_bytes());
+        let link = &self.link;
         link.pool.update_if_outdated(link.endpoint).await?;
         let stream = match &mut self.stream {
             Some(stream) => stream,
@@ -130,8 +169,11 @@ impl StatementReader {
                 (self.stream).insert(link.open_stream(link.get_connection(), &path).await?)
             }
         };
-        let mut frame: StatementFrame = stream.read_item(MAX_FRAME_BYTES.min(max_bytes)).await?;
         let proof_verifier = &link.pool.verifier;
+        let max_bytes = get_max_finalized_block_bytes(proof_verifier.get_highest_max_block_bytes());
+        let mut frame: StatementFrame = stream
+            .read_item(max_bytes.max(MIN_FRAME_LIMIT_BYTES))
+            .await?;
         // A saved statement is complete only for the times after the slot of this proof.
         if let StatementFrame::Start(start) = &frame
             && start.slot_proof.header.slot >= from
@@ -186,6 +228,61 @@ impl StatementReader {
             false => Err(RequestError::Invalid(format!(
                 "a transfer before slot {slot} is invented, omitted or altered"
             ))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::clock::get_unix_time_ms;
+    use delmora_types::{MemberId, TransferBody};
+
+    use super::*;
+    use crate::mock::{Behavior, MockNetwork};
+    use crate::{ClientConfig, ProofVerifier, generate_transfer_id};
+
+    /// KB930.
+    #[tokio::test]
+    async fn a_witness_disputes_only_entries_that_are_false_or_beyond_its_chain() {
+        let network = MockNetwork::start(4).await;
+        let (keys, member) = (&network.keys, MemberId(1));
+        let body = TransferBody {
+            id: generate_transfer_id(),
+            creditor_member: member,
+            amount_minor: 1,
+            currency: "EUR".into(),
+            expires_at_ms: get_unix_time_ms() + 600_000,
+            ..TransferBody::default()
+        };
+        let transfer = body.sign(
+            &keys.genesis.get_network_id(),
+            &keys.member_keys[0].secret_key,
+        );
+        network.wait_for_block(Slot(4)).await;
+        network.finalize_transfers(&[transfer.unwrap()]).await;
+        let verifier = Arc::new(ProofVerifier::new(keys.genesis.clone()));
+        let pool = Pool::new(&ClientConfig::new(network.endpoints.clone()), verifier);
+        let (pool, from, to) = (Arc::new(pool.unwrap()), Slot(1), None);
+        let cursor = StatementVerifier::new(StatementRange { member, from, to });
+        for (behaviors, expected) in [
+            ([Behavior::SparseProofs, Behavior::Honest], false),
+            ([Behavior::UnprovedFalseAmounts, Behavior::Honest], true),
+            ([Behavior::SparseProofs, Behavior::CutOff(Slot(1))], true),
+        ] {
+            (0..2).for_each(|index| network.set_behavior(index, behaviors[index]));
+            let link = Link::new(pool.clone(), 0);
+            let mut reader = StatementReader::new(link.clone(), cursor.clone());
+            let wait_for_entries = async {
+                while link.unproved_head.lock().is_none() {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::select! {
+                _ = reader.read_part() => panic!("the stream has no proof"),
+                () = wait_for_entries => {}
+            }
+            let is_disputed = StatementReader::is_disputed(link, cursor.clone(), 1).await;
+            assert_eq!(is_disputed, expected, "{behaviors:?}");
         }
     }
 }

@@ -8,8 +8,10 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::BytesMut;
 use delmora_types::api::decode_frame;
+use delmora_types::{Slot, StatementHead};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
@@ -26,6 +28,8 @@ pub(crate) struct Link {
     has_response: AtomicBool,
     /// The timestamp of the last slot that the stream has proved, or 0.
     timestamp_ms: AtomicU64,
+    /// The last slot of a statement's entries that have no proof yet, and the head after them.
+    pub unproved_head: Mutex<Option<(Slot, StatementHead)>>,
 }
 
 impl Link {
@@ -36,6 +40,7 @@ impl Link {
             byte_count: AtomicU64::new(0),
             has_response: AtomicBool::new(false),
             timestamp_ms: AtomicU64::new(0),
+            unproved_head: Mutex::default(),
         })
     }
 

@@ -30,6 +30,8 @@ pub(super) struct Race {
     pub hedge: Progress,
     /// It counts only the time in which the streams are read.
     pub duration: Duration,
+    /// Whether the hedge's validator contradicts the unproved bytes of the active stream.
+    pub is_disputed: bool,
     max_duration: Duration,
     /// `duration` and both byte counts at the last check.
     last_check: (Duration, u64, u64),
@@ -41,6 +43,7 @@ impl Race {
             active: Progress::default(),
             hedge: Progress::default(),
             duration: Duration::ZERO,
+            is_disputed: false,
             max_duration,
             last_check: Default::default(),
         }
@@ -75,6 +78,11 @@ impl Race {
                 _ => Verdict::Lost,
             };
             return (self.duration >= self.max_duration).then_some(verdict);
+        }
+        // Only a proof shows which of the two is faulty. Each reader limits its bytes without one.
+        if self.is_disputed && self.active.proved_slot_count == 0 {
+            let is_ended = self.duration >= self.max_duration && hedge_bytes < MIN_SAMPLE_BYTES;
+            return is_ended.then_some(Verdict::Lost);
         }
         // It may still be connecting, or its validator reading slots without transfers.
         let is_starting = (hedge_start == 0 && hedge_bytes < MIN_SAMPLE_BYTES

@@ -10,6 +10,7 @@ use std::time::Duration;
 use delmora_types::Slot;
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::link::Link;
@@ -28,6 +29,8 @@ use crate::pool::{Pool, Tip};
 const PROOF_DELAY: Duration = Duration::from_millis(750);
 /// A stream is at the tip if its last part was younger when it arrived.
 const MAX_TIP_AGE: Duration = Duration::from_secs(3);
+/// From this many unproved bytes on, the validator of a hedge is asked whether they are true.
+const MIN_DISPUTED_BYTES: u64 = 256 << 10;
 
 /// Yields the items of proved parts in order, with no gap or repeat.
 pub(crate) struct Follower<R: PartReader>(Resumable<StreamSource<R>, Option<R::Item>>);
@@ -82,6 +85,8 @@ struct Hedge<R: PartReader> {
     /// The byte count of the active stream at the start.
     active_start_bytes: u64,
     first_part: Option<Part<R>>,
+    /// Runs [`PartReader::is_disputed`].
+    dispute: JoinSet<bool>,
 }
 
 enum Event<R: PartReader> {
@@ -231,6 +236,7 @@ impl<R: PartReader> StreamSource<R> {
             }
             _ => {}
         }
+        hedge.race.is_disputed |= matches!(hedge.dispute.try_join_next(), Some(Ok(true)));
         let verdict = match (is_over, hedge.race.is_hedge_ahead()) {
             (true, true) => Some(Verdict::Won),
             (true, false) => Some(Verdict::Lost),
@@ -258,7 +264,16 @@ impl<R: PartReader> StreamSource<R> {
         let Some(endpoint) = self.rotation.select_endpoint(link) else {
             return self.schedule.postpone_race();
         };
+        let (active, mut dispute) = (self.active.as_ref().expect("it is open"), JoinSet::new());
+        if active.get_unproved_bytes() >= MIN_DISPUTED_BYTES {
+            dispute.spawn(R::is_disputed(
+                active.link.clone(),
+                self.cursor.clone(),
+                endpoint,
+            ));
+        }
         self.hedge = Some(Hedge {
+            dispute,
             stream: self.open_stream(endpoint, timeout),
             race: self.schedule.start_race(),
             start_slot: self.tip.slot,

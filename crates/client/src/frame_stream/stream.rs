@@ -36,6 +36,16 @@ pub(crate) trait PartReader: Sized + Send + 'static {
     /// Returns the next part. It is not called again after an error or the last part.
     fn read_part(&mut self) -> impl Future<Output = Result<Part<Self>, RequestError>> + Send;
 
+    /// Returns whether `_witness` contradicts what `_link` has delivered after `_cursor` without a proof.
+    /// One of the two validators is then faulty. It has no timeout.
+    fn is_disputed(
+        _link: Arc<Link>,
+        _cursor: Self::Cursor,
+        _witness: EndpointIndex,
+    ) -> impl Future<Output = bool> + Send + 'static {
+        std::future::ready(false)
+    }
+
     /// Returns the error that ends the read once `f + 1` validators have answered with `error`.
     fn convert_refusal(_error: &RequestError) -> Option<Error> {
         None

@@ -115,6 +115,13 @@ impl PartReader for Reader {
         }
     }
 
+    async fn is_disputed(link: Arc<Link>, (network, _): Self::Cursor, witness: usize) -> bool {
+        sleep(ROUND_TRIP).await;
+        [link.endpoint, witness]
+            .map(|index| network.behaviors[index])
+            .contains(&Behavior::Flooding)
+    }
+
     async fn read_part(&mut self) -> Result<Part<Self>, RequestError> {
         let (network, item) = (&self.network, self.part_index);
         let behavior = network.behaviors[self.link.endpoint];
@@ -206,7 +213,6 @@ async fn one_faulty_validator_at_most_doubles_a_read() {
 
 /// KB930.
 #[tokio::test(start_paused = true)]
-#[should_panic = "the flood delays the read"]
 async fn a_validator_that_floods_a_slow_link_is_left_before_its_limit() {
     let behaviors = [Behavior::Flooding, Behavior::Honest];
     let network = Network::new(&behaviors, 2_500_000, 1, 1_250_000);
@@ -215,6 +221,33 @@ async fn a_validator_that_floods_a_slow_link_is_left_before_its_limit() {
         time < 3 * network.get_plain_time(),
         "the flood delays the read: {time:?}"
     );
+}
+
+async fn assert_flooded_times(get_limit: fn(Duration) -> Duration) {
+    for seed in 0..200 {
+        let (part_bytes, part_count, rate) = draw_workload(&mut StdRng::seed_from_u64(seed));
+        let mut behaviors = [Behavior::Honest; 4];
+        behaviors[seed as usize % 4 / 3] = Behavior::Flooding;
+        let network = Network::new(&behaviors, part_bytes, part_count, rate);
+        let (time, plain_time) = (network.read_all(0, 30).await, network.get_plain_time());
+        assert!(
+            time <= get_limit(plain_time),
+            "the flood delays seed {seed}: {time:?} for {plain_time:?}"
+        );
+    }
+}
+
+/// KB930. The flood has the link to itself until a race finds it, and then half of it.
+#[tokio::test(start_paused = true)]
+async fn a_flood_adds_at_most_three_seconds_to_twice_the_time_of_a_read() {
+    assert_flooded_times(|plain_time| 2 * plain_time + Duration::from_secs(3)).await;
+}
+
+/// KB930.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the flood delays seed"]
+async fn a_flood_at_most_doubles_a_read() {
+    assert_flooded_times(|plain_time| (2 * plain_time).max(Duration::from_secs(3))).await;
 }
 
 /// KB544.
