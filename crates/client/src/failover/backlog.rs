@@ -1,10 +1,13 @@
 //! The unresolved transfers: their order, and the requests that hold them.
 
+mod referrals;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use delmora_types::Slot;
 
+pub(super) use self::referrals::Referral;
 use super::backoff::Backoff;
 use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, Time, TransferId};
 use super::outbox::Outbox;
@@ -62,16 +65,6 @@ pub(super) enum Role {
     Redundant,
 }
 
-/// The search for a validator that accepts transfers which the active one declined.
-#[derive(Clone, PartialEq, Eq)]
-pub(super) struct Referral {
-    pub declined_by: EndpointIndex,
-    pub remaining: VecDeque<EndpointIndex>,
-    /// It ends after this many further answers, or at `ends_at`.
-    pub missing_answer_count: usize,
-    pub ends_at: Time,
-}
-
 /// An open submit request.
 pub(super) struct Submission {
     pub endpoint: EndpointIndex,
@@ -109,6 +102,8 @@ pub(super) struct Backlog {
     /// Transfers that return to the queue at a time. The times ascend.
     retries: VecDeque<(Time, Vec<TransferId>)>,
     submissions: BTreeMap<RequestId, Submission>,
+    /// The referrals that are repeated from a time on. The times ascend.
+    waiting_referrals: VecDeque<(Time, Vec<TransferId>, Referral)>,
     /// It counts the submissions whose role is `Active`.
     pub window: Window,
     /// No skipped request is copied before this time.
@@ -129,6 +124,7 @@ impl Backlog {
             queue: SendQueue::default(),
             retries: VecDeque::new(),
             submissions: BTreeMap::new(),
+            waiting_referrals: VecDeque::new(),
             window: Window::default(),
             next_copy_at: Time::ZERO,
             has_proved_expiries: false,
@@ -469,27 +465,6 @@ impl Backlog {
     pub fn find_submission_time(&self, transfers: &[TransferId]) -> Option<Time> {
         let entries = transfers.iter().filter_map(|id| self.entries.get(*id));
         entries.map(|entry| entry.submitted_at).max()
-    }
-
-    /// Sends withdrawn `transfers` to the next validator of `referral`, or abandons them if it has ended.
-    pub fn refer_transfers(
-        &mut self,
-        transfers: Vec<TransferId>,
-        mut referral: Referral,
-        outbox: &mut Outbox,
-    ) {
-        let is_open = referral.missing_answer_count > 0 && outbox.now < referral.ends_at;
-        match referral.remaining.pop_front() {
-            Some(endpoint) if is_open && !transfers.is_empty() => {
-                let role = Role::Referred(referral);
-                self.send_submission(endpoint, transfers, role, outbox.now, outbox);
-            }
-            _ => outbox.actions.extend(
-                transfers
-                    .into_iter()
-                    .map(|id| Action::Abandon(id, AbandonReason::Declined)),
-            ),
-        }
     }
 
     pub fn contains_transfer(&self, id: TransferId) -> bool {

@@ -18,7 +18,7 @@ use super::send_queue::Lane;
 use super::send_schedule::SendSchedule;
 use super::timing::{
     EARLY_SEND_INTERVAL, EXPIRED_BACKOFF, MAX_RETRY_AFTER, MAX_STALL_TIMEOUT, POLL_TIMEOUT,
-    RETRY_BACKOFF, SEAL_JITTER, Timing,
+    RECOVERY_PROBE_INTERVAL, RETRY_BACKOFF, SEAL_JITTER, Timing,
 };
 
 /// Settings of a [`Failover`].
@@ -83,7 +83,7 @@ impl Failover {
     }
 
     /// Sets the network's f. A transfer ends as declined once f + 1 validators, and at least the
-    /// standbys, have declined it.
+    /// standbys, have declined it, or all others have failed.
     pub fn set_max_faults(&mut self, max_faults: usize) {
         self.max_faults = max_faults;
     }
@@ -325,7 +325,9 @@ impl Failover {
                     (self.backlog).resolve_transfer(id, now.saturating_sub(submission.due_at));
                     resolved.push((index, id));
                 }
-                TransferResponse::Declined if matches!(submission.role, Role::Active { .. }) => {
+                TransferResponse::Declined
+                    if matches!(submission.role, Role::Active { .. } | Role::Referred(_)) =>
+                {
                     declined.push(id)
                 }
                 TransferResponse::Overloaded if matches!(submission.role, Role::Active { .. }) => {
@@ -381,14 +383,11 @@ impl Failover {
                 self.backlog.schedule_retry(now, unresolved);
                 if let Some(submitted_at) = self.backlog.find_submission_time(&declined) {
                     let ranking = &self.selector.endpoints.ranking;
-                    let referral = Referral {
-                        declined_by: endpoint,
-                        remaining: ranking.list_alternatives(endpoint).into(),
-                        missing_answer_count: self
-                            .max_faults
-                            .max(self.selector.get_standbys().len()),
-                        ends_at: submitted_at.saturating_add(self.submit_timeout),
-                    };
+                    let referral = Referral::new(
+                        (endpoint, ranking.list_alternatives(endpoint)),
+                        (self.max_faults, self.selector.get_standbys().len()),
+                        submitted_at.saturating_add(self.submit_timeout),
+                    );
                     let declined = self.backlog.withdraw_transfers(declined);
                     (self.backlog).refer_transfers(declined, referral, &mut self.outbox);
                 }
@@ -426,11 +425,17 @@ impl Failover {
                 .backlog
                 .resubmit_transfers(&unresolved, &mut self.outbox),
             Role::Referred(mut referral) => {
-                if !resolved.is_empty() || overloaded_count > 0 {
+                if !resolved.is_empty() || overloaded_count > 0 && !referral.is_repeated {
                     self.selector
                         .record_failure(now, referral.declined_by, Failure::Invalid);
                 }
-                referral.missing_answer_count -= usize::from(!answers.is_empty());
+                if !declined.is_empty() {
+                    let referral = referral.clone().with_decline();
+                    (self.backlog).refer_transfers(declined, referral, &mut self.outbox);
+                }
+                if !answers.is_empty() {
+                    referral.record_holder(endpoint);
+                }
                 (self.backlog).refer_transfers(unresolved, referral, &mut self.outbox);
             }
             // A validator that returns from an outage answers later, and a canary is one transfer.
@@ -460,8 +465,9 @@ impl Failover {
         let get_delay = |endpoint: usize| self.selector.endpoints.states[endpoint].link_delay;
         for id in self.backlog.list_expired(get_delay, &mut self.outbox) {
             self.outbox.actions.push(Action::Cancel(id));
-            self.handle_response(now, id, Err(Failure::Unavailable));
+            self.handle_timeout(id);
         }
+        self.backlog.repeat_referrals(&mut self.outbox);
         self.backlog.expire_requests(&mut self.outbox);
         self.backlog.abandon_transfers(
             self.submit_timeout,
@@ -518,6 +524,21 @@ impl Failover {
                 .copy_skipped_request(margin, rank_standbys, get_pause, &mut self.outbox)
         {}
         std::mem::take(&mut self.outbox.actions)
+    }
+
+    /// A referral has a short timeout, so its transfers count as pending while their validator answers probes.
+    fn handle_timeout(&mut self, id: RequestId) {
+        let (now, endpoints) = (self.outbox.now, &mut self.selector.endpoints);
+        if let Some(endpoint) = self.backlog.find_referred_endpoint(id)
+            && endpoints.states[endpoint].answered_at.is_some()
+        {
+            let due_at = endpoints.get_probe_time(endpoint, RECOVERY_PROBE_INTERVAL);
+            endpoints.request_status_at(endpoint, due_at, &mut self.outbox);
+            let submission = self.backlog.close_submission(id).expect("it is open");
+            self.handle_answers(id, submission, &[TransferResponse::Pending]);
+        } else {
+            self.handle_response(now, id, Err(Failure::Unavailable));
+        }
     }
 
     /// Compares the validators after the bank's last transfer was sent. Returns whether it replaced the route.

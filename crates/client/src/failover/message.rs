@@ -83,7 +83,7 @@ pub enum Failure {
 pub enum AbandonReason {
     /// `submit_timeout` has passed.
     Timeout,
-    /// One validator gave [`TransferResponse::Declined`], and no other resolved it.
+    /// `f + 1` validators gave [`TransferResponse::Declined`], or fewer did and the others failed.
     Declined,
     /// Every endpoint failed with [`Failure::Unauthorized`].
     Unauthorized,

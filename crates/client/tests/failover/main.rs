@@ -1,6 +1,7 @@
 //! The failover state machine on a virtual clock.
 
 mod comparison;
+mod declines;
 mod faulty_home;
 mod flow_states;
 mod frozen_validators;

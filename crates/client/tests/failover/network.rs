@@ -8,7 +8,7 @@ use delmora_client::failover::*;
 use delmora_types::Slot;
 use delmora_types::api::{FlowState, Impairment, Progress, SealSchedule};
 
-const SLOT_MS: u64 = 250;
+pub const SLOT_MS: u64 = 250;
 const TRANSFER_BYTES: usize = 200;
 /// The longest latency at a validator of the bank's region in a healthy network.
 pub const HEALTHY_LATENCY_MS: u64 = 525;
@@ -109,6 +109,30 @@ pub struct Network {
     requests: BTreeMap<RequestId, OpenRequest>,
 }
 
+/// Returns a state machine with one endpoint in each of `regions`.
+pub fn create_failover(regions: Vec<String>) -> Failover {
+    Failover::new(FailoverConfig {
+        regions,
+        slot_interval: Duration::from_millis(SLOT_MS),
+        max_block_bytes: 2_000_000,
+        submit_timeout: Duration::from_secs(60),
+    })
+}
+
+/// Returns the schedule that a validator sends at `now_ms`.
+pub fn build_seal_schedule(admitted_at_ms: u64, now_ms: u64) -> SealSchedule {
+    SealSchedule {
+        admitted_at_ms,
+        seal_times_ms: Vec::from_iter((1..=32).map(|index| (now_ms / SLOT_MS + index) * SLOT_MS)),
+    }
+}
+
+/// Returns the answer to a request for a proof of `required_slot`, if a validator at `slot` has one after `wait`.
+pub fn build_proof_response(required_slot: Slot, slot: Slot, wait: Duration) -> Option<Response> {
+    let proved_slot = (required_slot <= slot).then_some(slot);
+    (proved_slot.is_some() || wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(proved_slot))
+}
+
 impl Network {
     /// Returns a network that has run for 3 s. Each letter of `regions` is one endpoint, and the bank is in region `a`.
     pub fn start(regions: &str, interval_ms: u64) -> Self {
@@ -118,12 +142,7 @@ impl Network {
     /// Like [`Self::start`], with validators of release 0.4.0 unless `has_flow_states`.
     pub fn start_release(regions: &str, interval_ms: u64, has_flow_states: bool) -> Self {
         let mut network = Self {
-            failover: Failover::new(FailoverConfig {
-                regions: regions.chars().map(String::from).collect(),
-                slot_interval: Duration::from_millis(SLOT_MS),
-                max_block_bytes: 2_000_000,
-                submit_timeout: Duration::from_secs(60),
-            }),
+            failover: create_failover(regions.chars().map(String::from).collect()),
             behaviors: vec![Behavior::Honest; regions.len()],
             is_halted: false,
             has_flow_states: vec![has_flow_states; regions.len()],
@@ -424,8 +443,7 @@ impl Network {
         let response = match &open.request {
             Request::Status if behavior == Behavior::Inflating => Response::Status(Slot(u64::MAX)),
             Request::Status => Response::Status(Slot(slot)),
-            Request::Proof(required) if required.0 <= slot => Response::Proof(Some(Slot(slot))),
-            Request::Proof(_) => (wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(None))?,
+            Request::Proof(required) => build_proof_response(*required, Slot(slot), wait)?,
             Request::Submit(transfers) => {
                 let receipt_slot = slot.min(self.get_slot_at(self.now_ms - self.receipt_delay_ms));
                 let is_ended = wait >= POLL_TIMEOUT
@@ -445,14 +463,9 @@ impl Network {
                     _ => is_ended.then_some(TransferResponse::Pending),
                 };
                 let answers = transfers.iter().map(build_answer).collect::<Option<_>>()?;
-                let seals = (1..=32).map(|index| (self.now_ms / SLOT_MS + index) * SLOT_MS);
-                let seal_schedule = Some(SealSchedule {
-                    admitted_at_ms: open.arrival_ms,
-                    seal_times_ms: seals.collect(),
-                });
                 Response::Submit {
                     answers,
-                    seal_schedule,
+                    seal_schedule: Some(build_seal_schedule(open.arrival_ms, self.now_ms)),
                     retry_after: self.retry_after,
                 }
             }

@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
+use delmora_client::failover::timing::POLL_TIMEOUT;
 use delmora_client::failover::*;
 use delmora_types::Slot;
-use delmora_types::api::{FlowState, SealSchedule};
+use delmora_types::api::FlowState;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::network::{SLOT_MS, build_proof_response, build_seal_schedule, create_failover};
+
 const BANK_COUNT: usize = 150;
 const VALIDATOR_COUNT: usize = 3;
-const SLOT_INTERVAL: Duration = Duration::from_millis(250);
+const SLOT_INTERVAL: Duration = Duration::from_millis(SLOT_MS);
 const MEAN_ARRIVAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The processor time to read a request, or to write a response. The healthy load takes about 70% of it.
 const MESSAGE_COST: Duration = Duration::from_micros(900);
@@ -74,12 +76,7 @@ struct Model {
 impl Model {
     fn run(seed: u64, fault: Fault, duration: Duration) -> Self {
         let create_bank = |bank| {
-            let mut failover = Failover::new(FailoverConfig {
-                regions: vec!["a".into(); VALIDATOR_COUNT],
-                slot_interval: SLOT_INTERVAL,
-                max_block_bytes: 2_000_000,
-                submit_timeout: Duration::from_secs(60),
-            });
+            let mut failover = create_failover(vec!["a".into(); VALIDATOR_COUNT]);
             failover.set_jitter_seed(seed << 32 | bank as u64);
             Bank {
                 failover,
@@ -199,22 +196,18 @@ impl Model {
         let wait = self.now - admitted_at;
         let response = match &request {
             Request::Status => Some(Response::Status(self.slot)),
-            Request::Proof(slot) if *slot <= self.slot => Some(Response::Proof(Some(self.slot))),
-            Request::Proof(_) => (wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(None)),
+            Request::Proof(slot) => build_proof_response(*slot, self.slot, wait),
             Request::Submit(ids) => {
                 let build_answer = |id| match self.banks[caller.bank].applied_slots[id] {
                     slot if slot <= self.slot => Some(TransferResponse::Finalized(slot)),
                     _ => (wait >= POLL_TIMEOUT).then_some(TransferResponse::Pending),
                 };
-                let slot_ms = SLOT_INTERVAL.as_millis() as u64;
-                let seal_index = self.now.as_millis() as u64 / slot_ms;
+                let [admitted_at_ms, now_ms] =
+                    [admitted_at, self.now].map(|time| time.as_millis() as u64);
                 let answers = ids.iter().map(build_answer).collect::<Option<_>>();
                 answers.map(|answers| Response::Submit {
                     answers,
-                    seal_schedule: Some(SealSchedule {
-                        admitted_at_ms: admitted_at.as_millis() as u64,
-                        seal_times_ms: (1..=32).map(|n| (seal_index + n) * slot_ms).collect(),
-                    }),
+                    seal_schedule: Some(build_seal_schedule(admitted_at_ms, now_ms)),
                     retry_after: None,
                 })
             }

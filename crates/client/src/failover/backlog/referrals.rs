@@ -1,0 +1,124 @@
+//! The search for a validator that accepts transfers which the active one declined.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Backlog, Role};
+use crate::failover::message::{AbandonReason, Action, EndpointIndex, RequestId, Time, TransferId};
+use crate::failover::outbox::Outbox;
+
+/// The delay before a validator that has neither declined nor resolved referred transfers gets them again.
+const REPEAT_DELAY: Duration = Duration::from_millis(250);
+/// Referrals are outside the window, so only this many repeated ones are open, and one starts in each `REPEAT_GAP`.
+const MAX_REPEATED_COUNT: usize = 8;
+const REPEAT_GAP: Duration = Duration::from_millis(60);
+
+#[derive(Clone, PartialEq, Eq)]
+pub(in crate::failover) struct Referral {
+    pub declined_by: EndpointIndex,
+    remaining: VecDeque<EndpointIndex>,
+    /// The validators of this round that may still finalize the transfers.
+    holders: VecDeque<EndpointIndex>,
+    /// The further validators that have declined them.
+    decline_count: usize,
+    /// With this many, one of those that declined is correct.
+    max_faults: usize,
+    /// The standbys are asked even then.
+    standby_count: usize,
+    pub is_repeated: bool,
+    ends_at: Time,
+}
+
+impl Referral {
+    pub fn new(
+        (declined_by, alternatives): (EndpointIndex, Vec<EndpointIndex>),
+        (max_faults, standby_count): (usize, usize),
+        ends_at: Time,
+    ) -> Self {
+        Self {
+            declined_by,
+            remaining: alternatives.into(),
+            holders: VecDeque::new(),
+            decline_count: 0,
+            max_faults,
+            standby_count,
+            is_repeated: false,
+            ends_at,
+        }
+    }
+
+    pub fn with_decline(mut self) -> Self {
+        self.decline_count += 1;
+        self
+    }
+
+    /// Records that `endpoint` works, and has neither declined nor resolved the transfers.
+    pub fn record_holder(&mut self, endpoint: EndpointIndex) {
+        self.holders.push_back(endpoint);
+    }
+}
+
+impl Backlog {
+    /// Sends withdrawn `transfers` to the next validator of `referral`. After the last, it repeats the
+    /// referral if only faulty validators may have declined them, and otherwise abandons them.
+    pub fn refer_transfers(
+        &mut self,
+        transfers: Vec<TransferId>,
+        mut referral: Referral,
+        outbox: &mut Outbox,
+    ) {
+        if transfers.is_empty() {
+            return;
+        }
+        let is_in_time = outbox.now < referral.ends_at;
+        let is_unconfirmed = referral.decline_count < referral.max_faults;
+        let answer_count = referral.decline_count + referral.holders.len();
+        if is_in_time
+            && (is_unconfirmed || answer_count < referral.standby_count)
+            && let Some(endpoint) = referral.remaining.pop_front()
+        {
+            let role = Role::Referred(referral);
+            return self.send_submission(endpoint, transfers, role, outbox.now, outbox);
+        }
+        let is_held = is_unconfirmed
+            && (referral.is_repeated && !referral.remaining.is_empty()
+                || !referral.holders.is_empty());
+        if is_held && is_in_time {
+            (referral.remaining, referral.is_repeated) =
+                (std::mem::take(&mut referral.holders), true);
+            let last_at = self
+                .waiting_referrals
+                .back()
+                .map_or(Time::ZERO, |last| last.0);
+            let due_at = (outbox.now + REPEAT_DELAY).max(last_at + REPEAT_GAP);
+            return (self.waiting_referrals).push_back((due_at, transfers, referral));
+        }
+        let reason = match is_held {
+            true => AbandonReason::Timeout,
+            false => AbandonReason::Declined,
+        };
+        (outbox.actions).extend(transfers.into_iter().map(|id| Action::Abandon(id, reason)));
+    }
+
+    /// Sends the repeated referrals that are due.
+    pub fn repeat_referrals(&mut self, outbox: &mut Outbox) {
+        while let Some((due_at, _, referral)) = self.waiting_referrals.front() {
+            let repeated = self.submissions.values().filter(|submission| {
+                matches!(&submission.role, Role::Referred(referral) if referral.is_repeated)
+            });
+            if !outbox.poll_timer(referral.ends_at)
+                && (repeated.count() >= MAX_REPEATED_COUNT || !outbox.poll_timer(*due_at))
+            {
+                return;
+            }
+            let (_, transfers, referral) = self.waiting_referrals.pop_front().expect("it has one");
+            self.refer_transfers(transfers, referral, outbox);
+        }
+    }
+
+    /// Returns the endpoint of request `id` if that is a referral.
+    pub fn find_referred_endpoint(&self, id: RequestId) -> Option<EndpointIndex> {
+        let submission = self.submissions.get(&id)?;
+        matches!(submission.role, Role::Referred(_)).then_some(submission.endpoint)
+    }
+}
