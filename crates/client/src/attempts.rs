@@ -136,7 +136,8 @@ impl Attempts {
         F: Future<Output = Result<T, RequestError>>,
     {
         let missing_count = match self.round_count {
-            0 => (pool.count_required_refusals()).saturating_sub(self.failed_endpoints.len()),
+            0 => (pool.count_required_refusals() + pool.observer_count)
+                .saturating_sub(self.failed_endpoints.len()),
             _ => 0,
         };
         let start_request = |endpoint| {

@@ -11,6 +11,7 @@ use delmora_types::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
+use crate::attempts::HEDGE_DELAY;
 use crate::connection::{Connection, apply_timeout};
 use crate::error::RequestError;
 use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
@@ -366,24 +367,18 @@ impl Client {
         if anchored_slot == Slot(0) {
             return Ok(None);
         }
-        let request_header =
-            |endpoint| slots::request_anchor_header(&self.pool, endpoint, anchored_slot);
-        Ok(Some(
-            self.pool
-                .read_with_failover(REQUEST_TIMEOUT, request_header)
-                .await?
-                .1,
-        ))
+        Ok(Some(self.read_anchor(anchored_slot).await?.0))
+    }
+
+    async fn read_anchor(&self, slot: Slot) -> Result<(Header, delmora_types::ChainProof), Error> {
+        let read = |endpoint, _| slots::request_anchor(&self.pool, endpoint, slot);
+        let reading = (self.pool).read_with_hedging(REQUEST_TIMEOUT, HEDGE_DELAY, read);
+        Ok(reading.await?.1)
     }
 
     /// Returns the chain hash of `slot` from the certified header one window later, with any role.
     pub async fn fetch_chain_hash(&self, slot: Slot) -> Result<Hash, Error> {
-        let request_header = |endpoint| slots::request_anchor_header(&self.pool, endpoint, slot);
-        let (_, header) = (self
-            .pool
-            .read_with_failover(REQUEST_TIMEOUT, request_header))
-        .await?;
-        Ok(header.anchor)
+        Ok(self.read_anchor(slot).await?.0.anchor)
     }
 
     /// Returns the proved Merkle root of the outcomes of `slot`, with any role.
@@ -393,20 +388,15 @@ impl Client {
 
     /// Returns the verified proof of `slot`, with any role.
     pub async fn fetch_slot_proof(&self, slot: Slot) -> Result<Arc<SlotProof>, Error> {
-        let request_proof = |endpoint| slots::request_slot_proof(&self.pool, endpoint, slot);
-        let (_, proof) = (self.pool.read_with_failover(REQUEST_TIMEOUT, request_proof)).await?;
-        Ok(proof)
+        let read = |endpoint, _| slots::request_slot_proof(&self.pool, endpoint, slot);
+        let reading = (self.pool).read_with_hedging(REQUEST_TIMEOUT, HEDGE_DELAY, read);
+        Ok(reading.await?.1)
     }
 
     /// Returns the certified header that anchors `slot`, which exists one window later. Unlike `f + 1`
     /// signatures, it still verifies after its validator set has ended.
     pub async fn fetch_anchor(&self, slot: Slot) -> Result<delmora_types::ChainProof, Error> {
-        let request_anchor = |endpoint| slots::request_anchor(&self.pool, endpoint, slot);
-        let (_, (_, anchor)) = self
-            .pool
-            .read_with_failover(REQUEST_TIMEOUT, request_anchor)
-            .await?;
-        Ok(anchor)
+        Ok(self.read_anchor(slot).await?.1)
     }
 
     /// Follows the blocks from `first_slot` through `last_slot`, or without end.

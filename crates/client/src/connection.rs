@@ -1,5 +1,6 @@
 //! One lazily established HTTP/2 connection to a validator.
 
+mod body;
 mod connector;
 mod dialer;
 mod health;
@@ -18,12 +19,13 @@ use delmora_types::{MemberId, Slot, ValidatorIndex};
 use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use http::request::Builder as RequestBuilder;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::Full;
 use hyper::body::Incoming;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
+use self::body::{BodyBudget, MAX_RESPONSE_BYTES, read_body};
 use self::connector::{Connector, Sender, Target, find_cause};
 use self::health::Urgency;
 use crate::config::describe_validator;
@@ -31,7 +33,9 @@ use crate::error::RequestError;
 use crate::tls::TlsClient;
 use crate::{Endpoint, Error};
 
-const MAX_RESPONSE_BYTES: usize = delmora_types::size_limits::MAX_FRAME_BYTES;
+/// The limit on JSON with a chain or slot proof, whose decoder can buffer 65 bytes for each byte.
+const MAX_PROOF_JSON_BYTES: usize = 1 << 20;
+const MAX_STATUS_BYTES: usize = 4 << 20;
 /// A timeout runs in steps, so that a pause of this process uses up one step and does not count as the validator's failure.
 const TIMEOUT_STEP_COUNT: u32 = 4;
 /// How long a connection with an open request may receive nothing before it is probed.
@@ -57,6 +61,7 @@ pub(crate) struct Connection {
     pub validator: ValidatorIndex,
     pub base_url: String,
     connector: Connector,
+    budget: BodyBudget,
     /// By slot modulo the length.
     proof_request_locks: [tokio::sync::Mutex<()>; 8],
 }
@@ -99,6 +104,7 @@ impl Connection {
                 source_ip,
                 tls,
             }),
+            budget: BodyBudget::default(),
             proof_request_locks: Default::default(),
         })
     }
@@ -163,7 +169,7 @@ impl Connection {
     }
 
     pub async fn get_status(&self) -> Result<Status, RequestError> {
-        self.get_json("/v1/status").await
+        self.get_limited_json("/v1/status", MAX_STATUS_BYTES).await
     }
 
     /// Like [`Self::get_finalized_slot`], within `timeout`.
@@ -193,7 +199,7 @@ impl Connection {
         }
         let response = self.send_request(request, Bytes::new()).await?;
         let flow_state = parse_flow_state(response.headers());
-        let status: Status = self.record_response(read_json(response).await)?;
+        let status: Status = self.read_json(response, MAX_STATUS_BYTES).await?;
         match status.state {
             ValidatorState::Ready => Ok((status, flow_state)),
             ValidatorState::CatchingUp => Err(RequestError::Transport("catching up".into())),
@@ -201,8 +207,66 @@ impl Connection {
     }
 
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
+        self.get_limited_json(path, MAX_RESPONSE_BYTES).await
+    }
+
+    /// Like [`Self::get_json`], for a type that holds a chain or slot proof.
+    pub async fn get_proof_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
+        self.get_limited_json(path, MAX_PROOF_JSON_BYTES).await
+    }
+
+    async fn get_limited_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        max_bytes: usize,
+    ) -> Result<T, RequestError> {
         let request = self.build_request(Method::GET, path, JSON_CONTENT_TYPE);
-        self.record_response(read_json(self.send_request(request, Bytes::new()).await?).await)
+        self.read_json(self.send_request(request, Bytes::new()).await?, max_bytes)
+            .await
+    }
+
+    async fn read_json<T: DeserializeOwned>(
+        &self,
+        response: Response<Incoming>,
+        max_bytes: usize,
+    ) -> Result<T, RequestError> {
+        let body = self.read_response(response, max_bytes).await?;
+        serde_json::from_slice(&body).map_err(RequestError::from_invalid)
+    }
+
+    /// Returns the body of a successful `response`, within the budget that such responses share.
+    async fn read_response(
+        &self,
+        response: Response<Incoming>,
+        max_bytes: usize,
+    ) -> Result<Bytes, RequestError> {
+        let body = async {
+            self.budget
+                .read_body(self.check_status(response).await?, max_bytes)
+                .await
+        };
+        self.record_response(body.await)
+    }
+
+    /// Returns the body of a successful `response`.
+    async fn check_status(&self, response: Response<Incoming>) -> Result<Incoming, RequestError> {
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.into_body());
+        }
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            let delay = parse_retry_after(response.headers());
+            return Err(RequestError::Overloaded(delay));
+        }
+        let body = self
+            .budget
+            .read_body(response.into_body(), MAX_RESPONSE_BYTES);
+        let problem = serde_json::from_slice::<Problem>(&body.await?);
+        let detail = problem.map(|problem| problem.detail).unwrap_or_default();
+        Err(RequestError::Http {
+            status,
+            detail: truncate_message(detail, MAX_DETAIL_BYTES),
+        })
     }
 
     pub async fn post_json(
@@ -212,18 +276,23 @@ impl Connection {
     ) -> Result<(), RequestError> {
         let body = serde_json::to_vec(value).map_err(RequestError::from_transport)?;
         let request = self.build_request(Method::POST, path, JSON_CONTENT_TYPE);
-        (check_status(self.send_request(request, body.into()).await?).await).map(drop)
+        (self
+            .check_status(self.send_request(request, body.into()).await?)
+            .await)
+            .map(drop)
     }
 
     pub async fn get_binary(&self, path: &str) -> Result<Bytes, RequestError> {
-        self.record_response(read_body(self.open_stream(path).await?).await)
+        self.record_response(read_body(self.open_stream(path).await?, MAX_RESPONSE_BYTES).await)
     }
 
     pub async fn post_binary(&self, path: &str, body: Bytes) -> Result<Bytes, RequestError> {
-        self.post_with_limit(path, body, MAX_RESPONSE_BYTES).await
+        let request = self.build_request(Method::POST, path, BINARY_CONTENT_TYPE);
+        self.read_response(self.send_request(request, body).await?, MAX_RESPONSE_BYTES)
+            .await
     }
 
-    /// Like [`Self::post_binary`], but a response over `max_bytes` is invalid.
+    /// Like [`Self::post_binary`], for a caller that limits its open requests. A response over `max_bytes` is invalid.
     pub async fn post_with_limit(
         &self,
         path: &str,
@@ -232,7 +301,7 @@ impl Connection {
     ) -> Result<Bytes, RequestError> {
         let request = self.build_request(Method::POST, path, BINARY_CONTENT_TYPE);
         let response = self.send_request(request, body).await?;
-        let body = async { read_limited_body(check_status(response).await?, max_bytes).await };
+        let body = async { read_body(self.check_status(response).await?, max_bytes).await };
         self.record_response(body.await)
     }
 
@@ -252,13 +321,16 @@ impl Connection {
         }
         let mut response = self.send_request(request, body).await?;
         let headers = std::mem::take(response.headers_mut());
-        let body = async { read_body(check_status(response).await?).await };
-        Ok((headers, self.record_response(body.await)))
+        Ok((
+            headers,
+            self.read_response(response, MAX_RESPONSE_BYTES).await,
+        ))
     }
 
     pub async fn open_stream(&self, path: &str) -> Result<Incoming, RequestError> {
         let request = self.build_request(Method::GET, path, BINARY_CONTENT_TYPE);
-        check_status(self.send_request(request, Bytes::new()).await?).await
+        self.check_status(self.send_request(request, Bytes::new()).await?)
+            .await
     }
 
     /// Records a whole response, which shows that the connection delivers.
@@ -311,29 +383,6 @@ impl Connection {
     }
 }
 
-/// Returns the body of a successful `response`.
-async fn check_status(response: Response<Incoming>) -> Result<Incoming, RequestError> {
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response.into_body());
-    }
-    if status == StatusCode::TOO_MANY_REQUESTS {
-        let delay = parse_retry_after(response.headers());
-        return Err(RequestError::Overloaded(delay));
-    }
-    let problem = serde_json::from_slice::<Problem>(&read_body(response.into_body()).await?);
-    let detail = problem.map(|problem| problem.detail).unwrap_or_default();
-    Err(RequestError::Http {
-        status,
-        detail: truncate_message(detail, MAX_DETAIL_BYTES),
-    })
-}
-
-async fn read_json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T, RequestError> {
-    let body = read_body(check_status(response).await?).await?;
-    serde_json::from_slice(&body).map_err(RequestError::from_invalid)
-}
-
 pub(crate) fn parse_flow_state(headers: &HeaderMap) -> FlowState {
     FlowState::from_headers(|name| headers.get(name)?.to_str().ok())
 }
@@ -342,18 +391,4 @@ pub(crate) fn parse_flow_state(headers: &HeaderMap) -> FlowState {
 pub(crate) fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
     let seconds = headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
     Some(Duration::from_secs(seconds))
-}
-
-async fn read_body(body: Incoming) -> Result<Bytes, RequestError> {
-    read_limited_body(body, MAX_RESPONSE_BYTES).await
-}
-
-async fn read_limited_body(body: Incoming, max_bytes: usize) -> Result<Bytes, RequestError> {
-    match Limited::new(body, max_bytes).collect().await {
-        Ok(collected) => Ok(collected.to_bytes()),
-        Err(error) if error.is::<http_body_util::LengthLimitError>() => Err(
-            RequestError::from_invalid(format!("the response exceeds {max_bytes} bytes")),
-        ),
-        Err(error) => Err(RequestError::from_transport(error)),
-    }
 }

@@ -139,7 +139,14 @@ impl Pool {
 
     /// Returns how many validators must refuse a request: f + 1, or all that are listed.
     pub fn count_required_refusals(&self) -> usize {
-        (self.verifier.get_configuration().get_max_faults() + 1).min(self.connections.len())
+        let endpoints =
+            (0..self.connections.len()).filter(|endpoint| self.is_authoritative(*endpoint));
+        (self.verifier.get_configuration().get_max_faults() + 1).min(endpoints.count())
+    }
+
+    /// Returns whether a refusal by `endpoint` counts. No `f` bounds the observers, so theirs does only without validators.
+    pub fn is_authoritative(&self, endpoint: EndpointIndex) -> bool {
+        endpoint >= self.observer_count || self.observer_count == self.connections.len()
     }
 
     pub fn list_regions(&self) -> Vec<String> {

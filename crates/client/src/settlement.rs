@@ -137,7 +137,7 @@ impl Client {
             build_query(min_slot, cycle)
         );
         let request_account = async |endpoint: EndpointIndex| {
-            let mut proof: AccountProof = pool.connections[endpoint].get_json(path).await?;
+            let mut proof: AccountProof = pool.connections[endpoint].get_proof_json(path).await?;
             if proof.account.member != member {
                 return Err(RequestError::from_invalid(
                     "the account is another member's",

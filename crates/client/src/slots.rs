@@ -102,7 +102,7 @@ pub(crate) async fn request_chain_proof(
         "/v1/checkpoints/{slot}?timeout_ms={}",
         PROOF_POLL_TIMEOUT.as_millis()
     );
-    let proof: ChainProof = match pool.connections[endpoint].get_json(&path).await {
+    let proof: ChainProof = match pool.connections[endpoint].get_proof_json(&path).await {
         Err(RequestError::Http {
             status: StatusCode::NOT_FOUND,
             ..

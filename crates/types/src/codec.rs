@@ -96,6 +96,21 @@ pub(crate) fn read_list<T: BorshDeserialize, R: Read>(reader: &mut R) -> Result<
     read_items(length, reader)
 }
 
+/// Like [`read_list`], for at most `max_count` items. One can take many times its bytes in memory.
+pub(crate) fn read_short_list<T: BorshDeserialize, R: Read>(
+    reader: &mut R,
+    field: &'static str,
+    max_count: usize,
+) -> Result<Vec<T>> {
+    let count = read_length(reader)?;
+    ensure!(
+        count <= max_count,
+        field,
+        "expected at most {max_count}, found {count}"
+    );
+    read_items(count, reader)
+}
+
 pub(crate) fn read_items<T: BorshDeserialize, R: Read>(
     item_count: usize,
     reader: &mut R,

@@ -146,6 +146,36 @@ fn a_response_without_a_slot_proof_is_completed_by_its_reader() {
     assert_eq!(partial.into_response([slot_proof.clone()]), Ok(response));
 }
 
+/// KB1013. An empty signature set, or a row, takes many times its bytes in memory.
+#[test]
+fn a_response_has_no_more_shared_parts_than_its_results_can_use() {
+    let transfers = sign_bodies(&build_bodies(2), 1);
+    let finalized = Ledger::from_genesis().append_block(GENESIS_TIME_MS, &[transfers]);
+    let mut response = build_response(&build_pairs(&finalized, &[0, 1]), true);
+    let two_rows = response.encode();
+    response.results.truncate(1);
+    let one_row_twice = build_response(&build_pairs(&finalized, &[0, 0]), true).encode();
+    let result_bytes = one_row_twice.len() - response.encode().len();
+    let padded = [
+        &1_u32.to_be_bytes(),
+        &two_rows[4..4 + result_bytes],
+        &two_rows[4 + 2 * result_bytes..],
+    ]
+    .concat();
+    assert_error_contains(
+        SubmitResponse::decode(&padded),
+        "receipt table: expected at most 1",
+    );
+
+    (response.results[0].receipt, response.results[0].transfer) = (None, None);
+    let bytes = response.encode();
+    for (list_offset, field) in [(8, "slot proofs"), (4, "attestations")] {
+        let list = [&1000_u32.to_be_bytes()[..], &[0; 100_000]].concat();
+        let padded = [&bytes[..bytes.len() - list_offset], &list].concat();
+        assert_error_contains(SubmitResponse::decode(&padded), field);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 

@@ -24,6 +24,9 @@ use crate::state::State;
 const PROOFS_PER_PAGE: usize = 16;
 /// JSON takes up to eight times the bytes of a record's batch.
 const MAX_BODY_BYTES: usize = 16 * RecordRequest::MAX_BATCH_BYTES;
+/// The memory of a buffered JSON array or object, and of each further value in one.
+const BUFFERED_CONTAINER_BYTES: usize = 288;
+const BUFFERED_VALUE_BYTES: usize = 128;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -46,6 +49,18 @@ async fn respond_with_bytes(
 }
 
 /// Like [`respond_with_bytes`], for the JSON encoding of the result of `job`.
+/// Reads a change or a record, and charges the memory in which its decoder buffers each value of a tagged type.
+async fn read_change_body(context: &Context, body: Body) -> Result<Bytes, ApiError> {
+    let body = read_body(context, body, MAX_BODY_BYTES).await?;
+    let get_cost = |byte: &u8| match byte {
+        b'[' | b'{' => BUFFERED_CONTAINER_BYTES,
+        b',' => BUFFERED_VALUE_BYTES,
+        _ => 0,
+    };
+    (context.caller.reservation).add_bytes(body.iter().map(get_cost).sum(), Priority::Admission)?;
+    Ok(body)
+}
+
 async fn respond_with_job<T: serde::Serialize>(
     context: &Context,
     job: impl FnOnce(&State) -> Result<T, ApiError> + Send + 'static,
@@ -144,7 +159,7 @@ pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError>
     responses((status = OK, description = "The state in which the change is valid", content((ChangeStatus = "application/json")))),
 )]
 pub(super) async fn check_change(context: Context, body: Body) -> Result<Response, ApiError> {
-    let body = read_body(&context, body, MAX_BODY_BYTES).await?;
+    let body = read_change_body(&context, body).await?;
     let job = move |state: &State| {
         let tip = state.get_tip();
         records::check_change(state, &tip, decode_json(&body)?)?;
@@ -164,7 +179,7 @@ pub(super) async fn check_change(context: Context, body: Body) -> Result<Respons
     responses((status = OK, description = "The state that has those values", content((ChangeStatus = "application/json")))),
 )]
 pub(super) async fn check_effect(context: Context, body: Body) -> Result<Response, ApiError> {
-    let body = read_body(&context, body, MAX_BODY_BYTES).await?;
+    let body = read_change_body(&context, body).await?;
     let job = move |state: &State| {
         let tip = state.get_tip();
         (tip.check_effect(&decode_json(&body)?)).map_err(records::convert_error)?;
@@ -185,7 +200,7 @@ pub(super) async fn check_effect(context: Context, body: Body) -> Result<Respons
     responses((status = OK, description = "The state in which the record was accepted", content((ChangeStatus = "application/json")))),
 )]
 pub(super) async fn submit_record(context: Context, body: Body) -> Result<Response, ApiError> {
-    let body = read_body(&context, body, MAX_BODY_BYTES).await?;
+    let body = read_change_body(&context, body).await?;
     let roles = context.caller.connection.roles;
     let job = move |state: &State| {
         let request = decode_json(&body)?;

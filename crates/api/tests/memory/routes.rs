@@ -253,6 +253,24 @@ async fn an_observer_allocates_no_more_than_it_charges_on_any_route() {
     Scenario::start(true).await.check_all_routes().await;
 }
 
+/// KB1013. The decoder buffers a change before it reads its type, at 65 bytes for each byte of nested arrays.
+#[tokio::test]
+async fn nested_arrays_in_a_change_are_charged_before_they_are_decoded() {
+    let scenario = Scenario::start(false).await;
+    let nested = format!("{}0{},", "[".repeat(100), "]".repeat(100)).repeat(5000);
+    for path in CHANGE_ROUTES {
+        let probe = Probe {
+            path: path.into(),
+            body: format!(r#"{{"operations":[{{"x":[{nested}0]}}]}}"#).into(),
+            media_type: JSON,
+        };
+        let response = probe.send_request(&scenario.server.open_connection().await);
+        let status = response.unwrap().await.unwrap().status();
+        scenario.server.check_memory(path).await;
+        assert_eq!(status, 429, "{path}");
+    }
+}
+
 /// KB693.
 #[tokio::test]
 async fn cancelled_requests_keep_their_permits_until_the_peers_answer() {

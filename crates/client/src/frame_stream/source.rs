@@ -126,6 +126,7 @@ impl<R: PartReader> StreamSource<R> {
                 continue;
             };
             if let Some(refusal) = R::convert_refusal(&error)
+                && pool.is_authoritative(link.endpoint)
                 && refusing_endpoints.insert(link.endpoint)
                 && refusing_endpoints.len() >= pool.count_required_refusals()
             {

@@ -192,6 +192,9 @@ impl Validator {
     }
 
     async fn encode_checkpoint(&self, slot: Slot, behavior: Behavior) -> Vec<u8> {
+        if let Behavior::DelayedProofs(delay) = behavior {
+            sleep(delay).await;
+        }
         loop {
             if let Some(block) = self.get_block(slot, behavior) {
                 let genesis = &self.chain.keys.genesis;

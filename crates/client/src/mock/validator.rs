@@ -30,6 +30,8 @@ pub enum Behavior {
     SlowLookups(usize),
     /// Follows the API, and answers each request after this delay.
     Delayed(Duration),
+    /// Like [`Self::Delayed`], only for chain proofs.
+    DelayedProofs(Duration),
     /// Follows the API, but has not read the slots that its state sync skipped.
     SkippedSlots,
     /// Streams blocks that commit to another configuration, and no chain proof.

@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use super::*;
 
 /// Returns the URL of a server that answers `path` with `status` and `build_body`, and all else with 503.
-async fn start_server(
+pub async fn start_server(
     path: &'static str,
     status: u16,
     build_body: impl Fn() -> BoxStream<'static, Bytes> + Clone + Send + 'static,
@@ -116,13 +116,6 @@ async fn invented_entries_are_bounded_and_leave_the_read_timeout_to_another_vali
     assert!((1..48 << 20).contains(&sent_bytes), "{sent_bytes} bytes");
 }
 
-/// Returns a network whose member 1 has received 40 MB of transfers.
-async fn start_network_with_large_statement() -> (MockNetwork, usize) {
-    let network = MockNetwork::start(4).await;
-    let transfer_count = finalize_large_transfers(&network).await;
-    (network, transfer_count)
-}
-
 /// Pays member 1 with 40 MB of transfers, and returns their number.
 async fn finalize_large_transfers(network: &MockNetwork) -> usize {
     for _ in 0..25 {
@@ -138,10 +131,13 @@ async fn finalize_large_transfers(network: &MockNetwork) -> usize {
     25 * 400
 }
 
-/// KB615. With a `read_timeout` of zero, no stream is repeated.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_part_beyond_the_unproved_limit_is_confirmed_and_kept() {
-    let (network, transfer_count) = start_network_with_large_statement().await;
+/// Requires that member 1 reads `round_count` times 40 MB of transfers in one part. With a `read_timeout` of zero, no
+/// stream is repeated. Returns the network and the client.
+async fn assert_large_part_is_kept(round_count: usize) -> (MockNetwork, Client) {
+    let (network, mut transfer_count) = (MockNetwork::start(4).await, 0);
+    for _ in 0..round_count {
+        transfer_count += finalize_large_transfers(&network).await;
+    }
     network.set_behavior(0, Behavior::SparseProofs);
     let client = start_client_with(&network, |config| {
         config.endpoints.truncate(1);
@@ -152,8 +148,15 @@ async fn a_part_beyond_the_unproved_limit_is_confirmed_and_kept() {
     let part = follower.next_part().await.unwrap().unwrap();
     let counts = part.iter_slots().map(|slot| slot.transfers.len());
     assert_eq!(counts.sum::<usize>(), transfer_count);
+    (network, client)
+}
 
+/// KB615.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_part_beyond_the_unproved_limit_is_confirmed_and_kept() {
+    let (network, client) = assert_large_part_is_kept(1).await;
     network.set_behavior(0, Behavior::UnprovedFalseAmounts);
+    let last_slot = Some(network.get_finalized_slot());
     let mut follower = client.follow_statement(MemberId(1), Slot(1), last_slot);
     let error = follower.next_part().await.unwrap_err().to_string();
     assert!(error.contains("is invented, omitted or altered"), "{error}");
@@ -161,18 +164,7 @@ async fn a_part_beyond_the_unproved_limit_is_confirmed_and_kept() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_part_that_exceeds_the_unproved_limit_twice_is_kept() {
-    let (network, first_count) = start_network_with_large_statement().await;
-    let transfer_count = first_count + finalize_large_transfers(&network).await;
-    network.set_behavior(0, Behavior::SparseProofs);
-    let client = start_client_with(&network, |config| {
-        config.endpoints.truncate(1);
-        config.read_timeout = Duration::ZERO;
-    });
-    let last_slot = Some(network.get_finalized_slot());
-    let mut follower = client.follow_statement(MemberId(1), Slot(1), last_slot);
-    let part = follower.next_part().await.unwrap().unwrap();
-    let counts = part.iter_slots().map(|slot| slot.transfers.len());
-    assert_eq!(counts.sum::<usize>(), transfer_count);
+    assert_large_part_is_kept(2).await;
 }
 
 /// KB1011. Each slot since a receipt can add a valid step to its proof, which a receipts file must hold in one line.
@@ -186,4 +178,43 @@ async fn a_receipt_whose_proof_is_padded_with_later_slots_is_fetched_from_anothe
     let finality = expect_finality(start_client(&network).submit_transfer(transfer).await);
     let byte_count = serde_json::to_vec(&finality.receipt).unwrap().len();
     assert!(byte_count < 10_000, "the receipt has {byte_count} bytes");
+}
+
+/// Returns a body that stalls after `byte_count` bytes.
+fn build_stalled_body(byte_count: usize) -> BoxStream<'static, Bytes> {
+    let chunks = stream::repeat(Bytes::from(vec![b' '; 1 << 16])).take(byte_count >> 16);
+    chunks.chain(stream::pending()).boxed()
+}
+
+/// KB1013. The decoder of a chain proof buffers 65 bytes for each byte of nested arrays.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_proof_has_a_small_limit() {
+    let network = MockNetwork::start(4).await;
+    let build_body = || build_stalled_body(2 << 20);
+    let url = start_server("/v1/checkpoints/1", 200, build_body).await;
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        (config.endpoints[0].url, config.read_timeout) = (url, Duration::from_secs(5));
+    });
+    let error = client.fetch_anchor(Slot(1)).await.unwrap_err().to_string();
+    assert!(error.contains("exceeds 1048576 bytes"), "{error}");
+}
+
+/// KB1013.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_unfinished_results_of_one_validator_share_a_limit() {
+    let network = MockNetwork::start(4).await;
+    let build_body = || build_stalled_body(90 << 20);
+    let url = start_server("/v1/lookups", 200, build_body).await;
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        (config.endpoints[0].url, config.read_timeout) = (url, Duration::ZERO);
+    });
+    let keys = Vec::from_iter((0..1000).map(|_| build_key(generate_transfer_id())));
+    let (first, second) = tokio::join!(
+        client.look_up_transfers(&keys),
+        client.look_up_transfers(&keys)
+    );
+    let errors = format!("{:?} {:?}", first.err(), second.err());
+    assert!(errors.contains("unfinished responses"), "{errors}");
 }

@@ -44,6 +44,23 @@ async fn a_lookup_asks_a_second_validator_if_the_first_is_slow() {
     );
 }
 
+/// KB1015. A search for the slot of a time reads dozens of headers in turn.
+#[tokio::test]
+async fn reads_of_headers_leave_a_slow_validator() {
+    let network = MockNetwork::start(4).await;
+    network.wait_for_block(Slot(10)).await;
+    network.set_behavior(0, Behavior::DelayedProofs(Duration::from_millis(1700)));
+    let (client, started_at) = (start_client(&network), tokio::time::Instant::now());
+    for _ in 0..10 {
+        client.get_certified_header(Slot(10)).await.unwrap();
+    }
+    let time = started_at.elapsed();
+    assert!(
+        time < Duration::from_secs(15),
+        "every read waited: {time:?}"
+    );
+}
+
 /// Looks up unused ids at two validators within `timeout`. The second answers no lookup of over `max_key_count` keys.
 async fn look_up_beside_slow_validator(max_key_count: usize, timeout: Duration) {
     let network = MockNetwork::start(4).await;

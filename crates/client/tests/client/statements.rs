@@ -106,3 +106,27 @@ async fn other_signatures_of_a_verified_slot_are_replaced_in_every_frame() {
     network.set_behavior(0, Behavior::ShortCertificates);
     assert_eq!(read_part().await, expected);
 }
+
+/// KB1014. Observers that lag do not know a member that has joined since.
+#[tokio::test(flavor = "multi_thread")]
+async fn observers_do_not_deny_a_statement_that_validators_serve() {
+    let network = MockNetwork::start(4).await;
+    let build_body = || Box::pin(futures_util::stream::empty()) as _;
+    let start_observer =
+        || oversized_responses::start_server("/v1/members/1/statement", 404, build_body);
+    let observers = vec![start_observer().await, start_observer().await];
+    let client = start_client_with(&network, |config| config.observers = observers);
+    let part = client
+        .follow_statement(MemberId(1), Slot(1), None)
+        .next_part()
+        .await;
+    assert!(part.unwrap().is_some());
+    let result = client
+        .follow_statement(MemberId(9), Slot(1), None)
+        .next_part()
+        .await;
+    assert!(
+        matches!(result, Err(Error::NoStatement { .. })),
+        "{result:?}"
+    );
+}

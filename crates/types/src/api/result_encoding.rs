@@ -105,16 +105,21 @@ impl PartialResponse {
     fn read_fields(bytes: &mut &[u8]) -> io::Result<Self> {
         let results: Vec<BinaryResult> = codec::read_list(bytes)?;
         let mut slot_proofs = BTreeMap::new();
-        for slot_proof in codec::read_list::<SlotProof, _>(bytes)? {
+        let receipts = iter_receipts(&results);
+        let receipt_count =
+            (receipts.filter(|receipt| !matches!(receipt, BinaryReceipt::None))).count();
+        for slot_proof in
+            codec::read_short_list::<SlotProof, _>(bytes, "slot proofs", receipt_count)?
+        {
             let slot = slot_proof.header.slot;
             let previous = slot_proofs.insert(slot, Arc::new(slot_proof));
             ensure!(previous.is_none(), "slot proofs", "slot {slot} has two");
         }
-        let attestations = codec::read_list(bytes)?;
+        let attestations = codec::read_short_list(bytes, "attestations", results.len())?;
         let has_table =
             iter_receipts(&results).any(|receipt| matches!(receipt, BinaryReceipt::Row(_)));
         let rows = if has_table {
-            read_table(bytes)?
+            read_table(bytes, receipt_count)?
         } else {
             Vec::new()
         };

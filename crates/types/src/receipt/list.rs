@@ -48,7 +48,7 @@ fn read_receipts(mut bytes: &[u8]) -> io::Result<Vec<(Transfer, Receipt)>> {
     let slot_proofs: BTreeMap<_, _> = (codec::read_list::<SlotProof, _>(&mut bytes)?.into_iter())
         .map(|proof| (proof.header.slot, Arc::new(proof)))
         .collect();
-    let rows = read_table(&mut bytes)?;
+    let rows = read_table(&mut bytes, usize::MAX)?;
     let indexes: Vec<[u8; 4]> = codec::read_list(&mut bytes)?;
     ensure!(
         bytes.is_empty(),

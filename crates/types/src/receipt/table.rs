@@ -31,25 +31,28 @@ struct EncodedLeaf {
     content: LeafContent,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 struct EncodedBatch {
     slot: Slot,
-    #[borsh(
-        serialize_with = "merkle::write_path",
-        deserialize_with = "merkle::read_path"
-    )]
+    #[borsh(serialize_with = "merkle::write_path")]
     batch_path: Vec<Sibling>,
     outcome: OutcomeProof,
-    #[borsh(
-        serialize_with = "codec::write_list",
-        deserialize_with = "codec::read_list"
-    )]
+    #[borsh(serialize_with = "codec::write_list")]
     leaves: Vec<EncodedLeaf>,
-    #[borsh(
-        serialize_with = "codec::write_list",
-        deserialize_with = "codec::read_list"
-    )]
+    #[borsh(serialize_with = "codec::write_list")]
     hashes: Vec<[u8; 32]>,
+}
+
+impl EncodedBatch {
+    fn read_fields(reader: &mut impl Read, max_leaf_count: usize) -> io::Result<Self> {
+        Ok(Self {
+            slot: Slot::deserialize_reader(reader)?,
+            batch_path: merkle::read_path(reader)?,
+            outcome: OutcomeProof::deserialize_reader(reader)?,
+            leaves: codec::read_short_list(reader, "receipt table", max_leaf_count)?,
+            hashes: codec::read_list(reader)?,
+        })
+    }
 }
 
 /// A receipt to encode, with the transfer that the reader must get too, if any.
@@ -141,12 +144,15 @@ fn encode_batch(slot: Slot, leaves: &[(&Leaf, Option<&Transfer>)]) -> EncodedBat
     }
 }
 
-/// Reads a table and hashes its trees. Their roots are not compared with any slot proof.
-pub(crate) fn read_table(reader: &mut impl Read) -> io::Result<Vec<TableRow>> {
+/// Reads a table of at most `max_row_count` rows, and hashes its trees. Their roots are not compared with any slot proof.
+pub(crate) fn read_table(
+    reader: &mut impl Read,
+    max_row_count: usize,
+) -> io::Result<Vec<TableRow>> {
     let mut transfers = Transfer::decode_all(codec::read_bytes(reader)?.into())?.into_iter();
-    let batches = codec::read_list::<EncodedBatch, _>(reader)?;
-    let mut rows = Vec::with_capacity(batches.iter().map(|batch| batch.leaves.len()).sum());
-    for encoded in batches {
+    let mut rows = Vec::with_capacity(transfers.len().min(max_row_count));
+    for _ in 0..codec::read_u32(reader)? {
+        let encoded = EncodedBatch::read_fields(reader, max_row_count - rows.len())?;
         let mut decode_leaf = |EncodedLeaf { index, content }| -> Result<_> {
             let signature = match content {
                 LeafContent::Hash(hash, signature) => return Ok((index, hash, signature, None)),
