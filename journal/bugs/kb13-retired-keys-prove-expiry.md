@@ -53,3 +53,13 @@ If a halt prevents the quorum's votes, or all validators restart in it, rows of 
 
 **Remains.** A block of the last minute, for which the main job would have to wait for the slowest region of a quorum; slots before version 4; and the outcomes in streams of blocks and statements, and in positions.
 `a_recent_receipt_needs_the_proof_of_a_quorum` is expected to fail.
+
+## Streams and positions
+
+**Fix.** The same rule now covers each part of a stream of blocks or of a statement, accounts and positions. Before version 4, such a part waits until every endpoint was asked for configurations: streams never did that, so one retired validator sufficed beside honest listed ones.
+Tests: `old_outcomes_in_a_stream_need_the_proof_of_a_quorum` and `every_endpoint_is_asked_for_configurations_before_old_outcomes_of_version_3`. Accounts and positions have no test of their own.
+
+**Cost.** As for receipts. A read through the last slots of a halt fails from a minute later if those have no quorum's votes. Observers execute the blocks, and are exempt.
+
+**Remains.** Fresh blocks, and slots before version 4. By reading, "fresh" is not limited to the set's last minute: retired keys can co-sign a true header, if the remaining validators' signatures complete their old quorum.
+A client that has never asked for configurations then accepts their outcome for it. The commands ask at their start.

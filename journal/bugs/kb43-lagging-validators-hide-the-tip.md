@@ -35,3 +35,13 @@ Other reads no longer stop at the first tip that is stamped in the future. Test:
 
 **Remains.** A faulty validator can state that it is current, to a client whose clock is behind, before an honest one does. Such a client cannot tell that from a halt.
 `a_paid_row_is_not_missing_if_the_clock_is_behind_and_a_validator_denies_its_lag` is expected to fail.
+
+## A current validator beside the faulty one
+
+That remainder was wider than it had to be: the faulty validator only had to answer first.
+
+**Fix.** `wait_for_current_slot` also asks every listed validator for its proved tip, and waits 1 s for each that has not just timed out. Test: `a_validator_that_denies_its_lag_does_not_hide_a_slower_current_one`.
+
+**Cost.** Two more requests to each listed validator, during the same wait. A frozen one extends that wait to 1 s.
+
+**Remains.** The case of the expected failure: no listed validator is current and answers within 1 s.

@@ -10,4 +10,12 @@ Rejected on paper: ending the wait at the timeout in any case. A program that su
 
 **Test.** `in_a_halt_the_timeout_ends_the_wait_for_an_absence`.
 
-**Cost.** At an impaired validator of a running chain, such a program gets `overloaded`, and must ask another or wait longer. A lookup has no `timeout_ms`, and can still take 10 s.
+**Cost.** At an impaired validator of a running chain, such a program gets `overloaded`, and must ask another or wait longer.
+
+## Before the impairment, and lookups
+
+A submission still waited until the validator stated an impairment, and a lookup, which has no `timeout_ms`, for 10 s.
+
+**Fix.** Both also end once they have waited 1 s for the attestations, `timeout_ms` has passed, and the validator has finalized nothing for 1 s or four slot intervals. Test: `a_halt_ends_the_wait_for_an_absence_before_any_impairment`.
+
+**Cost.** A stall of a second fails the lookups whose attestation is slow, with 503. In a running chain the proof is still awaited beyond the timeout, for the reason above.

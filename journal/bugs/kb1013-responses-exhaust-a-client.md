@@ -1,0 +1,17 @@
+# KB1013: one validator's responses took gigabytes of a client
+
+**Found by** a model tester, in clients, gateways and observers.
+
+| Response | Cause | Fix |
+|---|---|---|
+| 30 MB of nested arrays in a chain proof: 1,965 MiB | The decoder of a tagged type buffers 65 bytes for each byte, and every response could have over 100 MB | JSON with a chain or slot proof has at most 1 MiB, and a status 4 MiB |
+| Many unfinished responses of 100 MB: 1,515 MiB | No limit covered them together | One validator's unfinished results, JSON and errors share one response's limit plus 32 MiB |
+| 25 million empty signature sets: 1,650 MiB | The lists of a binary response had no bound | It has at most one attestation for each result, and one slot proof and one row for each receipt |
+
+A change or record of 1 MB cost a validator 65 MB in the same way, outside its budget. That memory is now charged before the body is decoded.
+
+**Rejected.** A limit in bytes on a response's receipt table: a batch's list of skipped transfers makes an honest one large.
+
+**Tests.** `a_chain_proof_has_a_small_limit`, `the_unfinished_results_of_one_validator_share_a_limit`, `a_response_has_no_more_shared_parts_than_its_results_can_use` and `nested_arrays_in_a_change_are_charged_before_they_are_decoded`.
+
+**Cost.** A large change can get 429 from a validator whose API memory is nearly full. Each faulty listed validator can still hold that shared limit in a client.
