@@ -93,9 +93,45 @@ fn arrange_groups(groups: &[Vec<AbsenceClaim>]) -> (Vec<AbsenceClaim>, Vec<usize
 
 #[cfg(test)]
 mod tests {
-    use delmora_types::{MemberId, TransferKey};
+    use delmora_types::{MemberId, SignatureSet, TransferKey};
+    use tokio::sync::oneshot;
 
     use super::*;
+
+    /// Attests every assertion at once, without signatures.
+    struct PromptAttester;
+
+    impl Attester for PromptAttester {
+        fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {
+            let (sender, receiver) = oneshot::channel();
+            sender.send(std::iter::empty().collect()).unwrap();
+            receiver
+        }
+    }
+
+    /// KB470 and KB539. Each such client waits for one of the 14 permits, and its assertion is then mostly empty.
+    #[tokio::test]
+    #[should_panic = "200 claims are not shared"]
+    async fn clients_with_hundreds_of_expiries_share_an_assertion() {
+        let key = TransferKey {
+            debtor_member: MemberId(0),
+            id: [0; 16],
+        };
+        for count in [100, 200] {
+            let claims = vec![
+                AbsenceClaim {
+                    key,
+                    expires_at_ms: 1
+                };
+                count
+            ];
+            let sharing = SharedAbsences::new();
+            let certificates = sharing
+                .certify_claims(Arc::new(PromptAttester), &claims)
+                .await;
+            assert!(certificates.is_some(), "{count} claims are not shared");
+        }
+    }
 
     /// A hash that two assertions of the same claims share is one that a guess of those claims yields.
     #[test]

@@ -45,29 +45,25 @@ pub(super) async fn read_body(body: Incoming, max_bytes: usize) -> Result<Bytes,
     read_chunks(body, max_bytes, |_| Ok(())).await
 }
 
-/// Passes the size of each chunk to `add_bytes`. A body of one chunk is not copied.
+/// Passes the memory of each chunk to `add_bytes`. A body of one chunk is not copied.
 async fn read_chunks(
     mut body: Incoming,
     max_bytes: usize,
     mut add_bytes: impl FnMut(usize) -> Result<(), RequestError>,
 ) -> Result<Bytes, RequestError> {
-    let (mut first, mut joined) = (Bytes::new(), Vec::new());
+    let (mut chunks, mut byte_count) = (Vec::new(), 0);
     while let Some(frame) = body.frame().await {
         let chunk = (frame.map_err(RequestError::from_transport)?.into_data()).unwrap_or_default();
-        if first.len() + joined.len() + chunk.len() > max_bytes {
+        byte_count += chunk.len();
+        if byte_count > max_bytes {
             let reason = format!("the response exceeds {max_bytes} bytes");
             return Err(RequestError::Invalid(reason));
         }
-        add_bytes(chunk.len())?;
-        if first.is_empty() && joined.is_empty() {
-            first = chunk;
-        } else if !chunk.is_empty() {
-            joined.extend_from_slice(&std::mem::take(&mut first));
-            joined.extend_from_slice(&chunk);
-        }
+        add_bytes(chunk.len() + size_of::<Bytes>())?;
+        chunks.extend(Some(chunk).filter(|chunk| !chunk.is_empty()));
     }
-    Ok(match joined.is_empty() {
-        true => first,
-        false => joined.into(),
+    Ok(match chunks.len() {
+        1 => chunks.remove(0),
+        _ => chunks.concat().into(),
     })
 }

@@ -29,6 +29,8 @@ enum Fault {
     Halt,
     /// Other work leaves the validators one part in this many of their processor time.
     Overload(u32),
+    /// From its start on, each arrival of bank 0 has this many transfers.
+    LargeBank(usize),
 }
 
 #[derive(Clone, Copy)]
@@ -143,9 +145,15 @@ impl Model {
         let now = self.now;
         match event {
             Event::Arrival(index) => {
+                let transfer_count = match self.fault {
+                    Fault::LargeBank(count) if index == 0 && now >= FAULT_START => count,
+                    _ => 1,
+                };
                 let bank = &mut self.banks[index];
-                let id = bank.failover.add_transfer(now, 200);
-                bank.submission_times.insert(id, now);
+                for _ in 0..transfer_count {
+                    let id = bank.failover.add_transfer(now, 200);
+                    bank.submission_times.insert(id, now);
+                }
                 let factor = -(1.0 - self.random.random::<f64>()).ln();
                 let next_at = now + MEAN_ARRIVAL_INTERVAL.mul_f64(factor);
                 self.schedule_event(next_at, Event::Arrival(index));
@@ -289,4 +297,17 @@ fn shared_validators_recover_from_a_halt_under_load() {
 fn shared_validators_recover_from_an_overload_under_load() {
     assert_recovery(Fault::Overload(4), 10);
     assert_recovery(Fault::Overload(20), 10);
+}
+
+/// KB682 and KB413. The three validators have the processor time for this bank together, but it uses one at a time.
+#[test]
+#[should_panic = "the large bank stays behind"]
+fn a_large_bank_keeps_up_on_validators_that_small_banks_share() {
+    let model = Model::run(0, Fault::LargeBank(2000), Duration::ZERO);
+    let oldest = model.banks[0].submission_times.values().min();
+    let wait = model.now - *oldest.unwrap_or(&model.now);
+    assert!(
+        wait <= 6 * SLOT_INTERVAL,
+        "the large bank stays behind: {wait:?}"
+    );
 }
