@@ -214,6 +214,20 @@ mod tests {
         }
     }
 
+    /// KB681.
+    #[tokio::test]
+    async fn a_response_that_its_send_buffer_limits_continues_in_stripes() {
+        let network = MockNetwork::start(4).await;
+        let mut reader = create_striped_reader(&network, Slot(30));
+        reader.feed = Feed::Closed;
+        let last_slot = reader.read_part().await.unwrap().tip.slot;
+        reader.monitor.record_full_buffer();
+        reader.receive_item().await.unwrap();
+        assert!(matches!(reader.feed, Feed::Striped(_)));
+        let (blocks, _) = reader.read_part().await.unwrap().item;
+        assert_eq!(blocks[0], network.wait_for_block(last_slot.next()).await);
+    }
+
     /// KB544.
     #[tokio::test]
     async fn a_stream_without_proofs_fails_at_the_unproved_limit() {
@@ -238,5 +252,19 @@ mod tests {
                 "{behavior:?}"
             );
         }
+    }
+
+    /// The faulty validator above also fails by its anchors, which have the same certificates.
+    #[tokio::test]
+    async fn a_block_that_is_checked_ahead_of_its_turn_needs_a_quorum() {
+        let network = MockNetwork::start(4).await;
+        let mut block = network.wait_for_block(Slot(1)).await;
+        let signatures = block.certificate.signatures.iter().skip(1);
+        block.certificate.signatures = signatures
+            .map(|(signer, signature)| (signer, *signature))
+            .collect();
+        let mut reader = create_striped_reader(&network, Slot(1));
+        let checked = crate::CheckedBlock::new(block, &reader.link.pool.verifier);
+        assert!(reader.cursor.chain.accept_checked_block(checked).is_err());
     }
 }

@@ -86,6 +86,12 @@ impl StripeMonitor {
         }
     }
 
+    /// Records a measurement at which the send buffer limits the response.
+    #[cfg(test)]
+    pub fn record_full_buffer(&mut self) {
+        (self.bytes_per_s, self.round_trip) = (MIN_IN_FLIGHT_BYTES, Some(Duration::from_secs(1)));
+    }
+
     pub fn needs_stripes(&mut self) -> bool {
         if let Some(Ok(result)) = self.round_trip_task.try_join_next() {
             self.round_trip = result.ok();
