@@ -1,5 +1,6 @@
 //! The network thread: link life cycle, fair scheduling and event delivery.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use crate::link::{LinkId, prioritize_links};
 use crate::liveness::LIVENESS_CHECK_INTERVAL;
 use crate::permit::ReceiveWindow;
 use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
+use crate::token_bucket::TokenBucket;
 use crate::unread::UnreadBytes;
 use crate::warm_up::WarmUpQueue;
 use crate::{Event, Handler, Lane, Topology, budgets, stall};
@@ -30,6 +32,13 @@ const LANE_TURN_BYTES: usize = 4 * CHUNK_BYTES;
 /// An accepted connection that started no later than this after a dialed one was authenticated
 /// counts as a simultaneous dial.
 const SIMULTANEOUS_DIAL_MARGIN: Duration = Duration::from_millis(100);
+/// Each connection costs a handshake, a resend of the state and up to 2 MiB of padding, which no
+/// budget of its peer covers. So a link gets one a second after a burst.
+const CONNECTIONS_PER_SECOND: NonZeroU64 = NonZeroU64::MIN;
+const DIAL_BURST_DURATION: Duration = Duration::from_secs(8);
+/// An accepted connection is refused only once dials are due this much later. With one limit for both,
+/// two ends could refuse each other's dials for ever.
+const ACCEPT_BURST_MARGIN: Duration = Duration::from_secs(8);
 
 struct Link {
     connection: Option<Box<Connection>>,
@@ -46,6 +55,8 @@ struct Link {
     /// The start of the round trip that ends with the peer's greeting. Unlike the transport's
     /// estimate, it includes the delay behind a proxy.
     round_trip_started_at: Option<Instant>,
+    /// Each authenticated connection takes one token.
+    connection_limit: TokenBucket,
 }
 
 pub(crate) struct Reactor {
@@ -117,6 +128,11 @@ impl Reactor {
                 has_timed_out: false,
                 timeout: AdaptiveTimeout::new(ACKNOWLEDGEMENT_TIMEOUT),
                 round_trip_started_at: None,
+                connection_limit: TokenBucket::new(
+                    CONNECTIONS_PER_SECOND,
+                    DIAL_BURST_DURATION,
+                    Instant::now(),
+                ),
             });
         }
         self.shared.counters.set_regions(&topology);
@@ -382,6 +398,13 @@ impl Reactor {
         if is_simultaneous && self.shared.own_index < id.peer {
             return;
         }
+        if !is_dialed && link.connection_limit.get_delay(Instant::now()) > ACCEPT_BURST_MARGIN {
+            // The peer has lost any current connection.
+            self.close_link(id, &io::Error::other("the peer reconnects too often"));
+            self.runnable_links.push(id);
+            return self.start_dialing(id, Duration::ZERO);
+        }
+        link.connection_limit.charge_tokens(1, Instant::now());
         self.unread.record_bytes(id, 0, Instant::now());
         link.has_timed_out = false;
         link.timeout.set_decay_paused(false, Instant::now());
@@ -442,8 +465,9 @@ impl Reactor {
 
     fn start_dialing(&mut self, id: LinkId, delay: Duration) {
         let banned_until = self.shared.lock_peer(id.peer).banned_until;
-        self.connector
-            .start_dialing(id, banned_until.unwrap_or_else(Instant::now) + delay);
+        let now = Instant::now();
+        let allowed_at = now + self.links[id.to_index()].connection_limit.get_delay(now);
+        (self.connector).start_dialing(id, allowed_at.max(banned_until.unwrap_or(now) + delay));
     }
 
     /// Opens or closes the peer's queues. All lanes queue while the consensus lane is up, so that

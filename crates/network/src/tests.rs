@@ -4,6 +4,7 @@ mod backpressure;
 mod delivery;
 pub(crate) mod harness;
 mod memory;
+mod reconnection;
 mod recovery;
 mod rejection;
 pub(crate) mod slow_listener;

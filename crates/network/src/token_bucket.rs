@@ -30,6 +30,11 @@ impl TokenBucket {
     pub fn charge_tokens(&mut self, token_count: usize, now: Instant) -> Duration {
         let refill_seconds = token_count as f64 / self.tokens_per_second.get() as f64;
         self.full_at = self.full_at.max(now) + Duration::from_secs_f64(refill_seconds);
+        self.get_delay(now)
+    }
+
+    /// Returns how long after `now` the bucket stays overdrawn.
+    pub(crate) fn get_delay(&self, now: Instant) -> Duration {
         self.full_at
             .saturating_duration_since(now + self.burst_duration)
     }

@@ -32,7 +32,12 @@ fn assert_closed(mut stream: &TcpStream) {
 
 /// Completes a handshake on the consensus lane as the owner of `key`, and sends a greeting and
 /// `plaintext`.
-fn send_plaintext(cluster: &Cluster, stream: &mut TcpStream, key: &SecretKey, plaintext: &[u8]) {
+pub(super) fn send_plaintext(
+    cluster: &Cluster,
+    stream: &mut TcpStream,
+    key: &SecretKey,
+    plaintext: &[u8],
+) {
     let context = TlsContext::new(
         &Topology::from_genesis(&cluster.dealt.genesis, ValidatorIndex(4)),
         key,
