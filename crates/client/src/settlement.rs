@@ -19,7 +19,8 @@ use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::signing::sign_record;
 use crate::{Client, Error};
 
-/// How long a signed record stays valid. One that a failed call has sent can take effect that much later.
+/// How long a signed record stays valid. A block that is proposed within this time can execute it,
+/// and a halt can delay that block.
 const RECORD_VALIDITY_MS: u64 = 60_000;
 /// How long a read of a closed cycle waits for a current state, which shows whether it is settled by now.
 const CURRENT_STATE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -238,8 +239,10 @@ impl Client {
     }
 
     /// Signs `action` with the settlement agent's `secret_key`, and sends it until a verified state has
-    /// its effect. It sends nothing if the effect exists, so repeating it is safe. With `number`, it signs
-    /// only that record number. It needs the role auditor.
+    /// its effect. Repeating it is safe. With `number`, it signs only that record number. It needs the role auditor.
+    ///
+    /// Caps are sent even if they are in force: an unconfirmed record with the same number could
+    /// otherwise replace them afterwards. No record undoes another action.
     ///
     /// # Errors
     /// [`Error::RecordRefused`] if the chain would skip the record.
@@ -250,18 +253,21 @@ impl Client {
         secret_key: &dyn ToSigningKey,
     ) -> Result<AppliedAction, Error> {
         let (started_at, mut sent_record) = (Instant::now(), None::<AgentRecord>);
-        let mut proved = self.fetch_settlement_state(None).await?;
+        let (mut proved, mut min_record_count) = (self.fetch_settlement_state(None).await?, number);
         loop {
             let (state, now_ms) = (&proved.state, get_unix_time_ms());
             let settlement = state.get_settlement().expect("the read requires it");
-            if settlement.has_effect_of(action) {
+            let record_count = settlement.get_record_count();
+            let is_final = record_count >= *min_record_count.get_or_insert(record_count + 1)
+                || !matches!(action, AgentAction::SetCaps { .. });
+            if is_final && settlement.has_effect_of(action) {
                 return Ok(AppliedAction {
                     proved,
                     was_submitted: sent_record.is_some(),
                 });
             }
             self.pool.check_retry(started_at)?;
-            let number = number.unwrap_or(settlement.get_record_count() + 1);
+            let number = number.unwrap_or(record_count + 1);
             // Equal bytes take block space once, through however many validators.
             let is_current = |record: &AgentRecord| {
                 record.number == number && record.expires_at_ms > now_ms + RECORD_VALIDITY_MS / 2

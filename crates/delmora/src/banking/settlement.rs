@@ -123,7 +123,7 @@ impl AgentArguments {
 }
 
 const UNCONFIRMED_MESSAGE: &str =
-    "the record may still take effect within a minute of the chain's time; repeat this command";
+    "the record may still take effect, also after a halt of any length; repeat this command";
 
 fn print_cycle(settlement: &SettlementState, number: u64) {
     let mut cycles = settlement.get_cycles().iter();

@@ -4,6 +4,11 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use delmora_client::load_signing_key;
+use delmora_types::api::RecordRequest;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::settlement::{AGENT_KEY_FILE, AgentAction, AgentRecord, CapSetting};
+use delmora_types::{Genesis, MemberId};
 use nix::sys::signal::Signal;
 
 use crate::devnet::{list_pids, start_devnet};
@@ -308,4 +313,42 @@ fn a_settled_cycle_is_never_shown_as_closed() {
         "verify cycle.jsonl --genesis devnet/genesis.json",
     );
     assert!(!verified.contains(", closed;"), "{verified}");
+}
+
+/// KB1032. The held record stands for one that a cut-off validator has, or a proposal from before a halt.
+#[test]
+fn no_earlier_record_replaces_a_confirmed_cap() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let (_devnet, devnet) = start_devnet(directory, "--members 3 --net-debit-cap EUR=100.00");
+    let set_cap = "settlement set-cap --member 0 EUR=50.00";
+    run_successfully(directory, set_cap);
+    let genesis = Genesis::load(directory.join("devnet/genesis.json")).unwrap();
+    let key = load_signing_key(directory.join("devnet").join(AGENT_KEY_FILE)).unwrap();
+    let caps = vec![CapSetting {
+        member: Some(MemberId(0)),
+        currency: "EUR".parse().unwrap(),
+        cap_minor: 900_000,
+    }];
+    let record = AgentRecord {
+        number: 2,
+        expires_at_ms: get_unix_time_ms() + 3_600_000,
+        action: AgentAction::SetCaps { caps },
+    };
+    let signature = (key.sign_message(&record.build_message(&genesis.get_network_id()))).unwrap();
+    let held = serde_json::to_string(&RecordRequest::Settlement { record, signature }).unwrap();
+
+    run_successfully(directory, set_cap);
+    let address = devnet["validators"][0]["api_url"]
+        .as_str()
+        .unwrap()
+        .trim_start_matches("http://");
+    // Validator 0 admits the record while it lags behind the one that has proved the cap.
+    wait_until("validator 0 has executed record 2", || {
+        send_request(address, "POST /v1/configuration/records", &held)?.find("expected record 3")
+    });
+    assert_eq!(
+        run_successfully(directory, "settlement show --member 0"),
+        "member,currency,cap,net_debit,available\n0,EUR,50.00,0.00,50.00\n"
+    );
 }
