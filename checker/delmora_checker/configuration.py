@@ -61,6 +61,8 @@ def encode_network_fields(document: Json) -> bytes:
         data += quota.to_bytes(8)
     if settlement := document["parameters"].get("settlement"):
         data += compute_initial_settlement_hash(settlement)
+    if document["parameters"].get("salts_agent_records"):
+        data += compute_hash(Domain.SALTS_AGENT_RECORDS.tag)
     data += bytes.fromhex(document["coin_public_key"]) + len(document["validators"]).to_bytes(4)
     for validator in document["validators"]:
         data += bytes.fromhex(validator["public_key"] + validator["coin_public_share"])
@@ -118,6 +120,7 @@ class Configuration:
         self.backup_views: int = parameters["backup_views"]
         self.deduplication_window_ms: int = parameters["deduplication_window_ms"]
         self.permanent_id_quota: int = parameters.get("permanent_id_quota", DEFAULT_QUOTA)
+        self.salts_agent_records: bool = parameters.get("salts_agent_records", False)
         self.validator_keys = {v["index"]: bytes.fromhex(v["public_key"]) for v in document["validators"]}
         self.approval_keys = {
             v["index"]: bytes.fromhex(v.get("governance_key", v["public_key"]))

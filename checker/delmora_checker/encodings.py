@@ -45,6 +45,8 @@ class Domain(Enum):
     STATEMENT = "delmora/v2/statement"
     BLOCK_SALT = "delmora/v3/block-salt"
     SALT_SEED = "delmora/v3/salt-seed"
+    RECORD_SALT = "delmora/v4/record-salt"
+    SALTS_AGENT_RECORDS = "delmora/v4/salts-agent-records"
     ATTESTATION = "delmora/v2/attestation"
     ABSENCES = "delmora/v2/absences"
     RENEWAL_ID = "delmora/v4/renewal-id"

@@ -64,6 +64,13 @@ def compute_initial_settlement_hash(settlement: Json) -> bytes:
     )
 
 
+def mix_agent_records(salt: bytes, records: list[bytes]) -> bytes:
+    for record in records:
+        if record.startswith(bytes([AGENT_RECORD_TAG])):
+            salt = compute_hash(Domain.RECORD_SALT.tag + salt + record)
+    return salt
+
+
 def encode_agent_record(record: Json) -> bytes:
     action = record["action"]
     if action["type"] == "set_caps":

@@ -15,7 +15,11 @@ It then asks the same peer for nine columns at a time, which always fit, and che
 
 **Release 0.5.0** refuses a state without totals as it refuses any false one, without a ban, and replays blocks as before. It never sends such a state, and so is never asked for parts.
 
-**What remains.** Many large scheduled amendments can still exceed the message, for at most one window.
+**Scheduled amendments.** Many large ones could still exceed the message, for one window. A validator now answers 503 to a change of over 1 KiB while earlier ones are scheduled, if all would take over half of one amendment's room. `submit` repeats it.
+`approve` cannot decide this, since it depends on the time of the submission. Smaller changes never wait, so that no revocation does.
+The tests are `the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_admitted` and `a_large_change_waits_for_an_earlier_one_and_a_small_change_does_not`.
+
+**What remains.** A faulty validator can include approved changes early, and small ones can each carry a large validator set or large directory entries. A state sync then waits for at most one window, while range sync continues.
 
 **Test.** `a_state_that_exceeds_a_message_is_synced_in_parts`, with 3,000 members and a first source that forges the totals. The observer's loop over the parts has no test of its own.
 

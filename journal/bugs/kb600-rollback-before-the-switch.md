@@ -17,5 +17,7 @@
 - **Tests.** `a_start_corrects_the_slots_of_release_0_4_0_despite_a_power_loss` (300 seeds of rollback windows and crash points), `the_chain_hashes_of_release_0_5_0_at_the_switch_are_unchanged`,
   and with the released binaries `release_0_4_0_does_not_start_once_the_switch_is_executed` and `a_chain_resumes_that_a_rollback_from_release_0_5_0_has_halted`.
 - **Cost.** A start in those 32 s replays up to 128 blocks. In 128 slots, liveness in a full coin view assumes delays under 10 s, as after an override. Replacing a damaged record takes one more fsync.
-- **What remains.** A validator that has state-synced within that window has no earlier state, and is not corrected; it exits with the conflict, and its runbook applies.
-  If a whole quorum ran 0.4.0 through the same slots and then 0.5.0, its hashes are anchored. `replay_block` accepts them, so statements are rebuilt, but `verify --replay` refuses that chain, as 0.5.0 did.
+- **Audits of such a chain.** If a whole quorum ran 0.4.0 through the same slots and then 0.5.0, its hashes are anchored. `verify --replay` refused that chain, and so did `verify` if an address had changed twice.
+  Both now accept the rules of 0.4.0 for a block whose stated hash the other rules contradict. The outcomes are still recomputed. Test: `a_replay_accepts_the_switch_of_a_quorum_that_ran_release_0_4_0`.
+- **What remains.** A validator that has state-synced within that window has no earlier state, and is not corrected. The state that it installed is stored nowhere, and the wrong leader schedule does not determine the right one.
+  It exits with the conflict, and its runbook applies. `a_start_corrects_a_slot_that_release_0_4_0_has_executed_after_a_state_sync` is expected to fail.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from ..configuration import ConfigurationHistory
 from ..encodings import FinalizedBlock
+from ..settlement import mix_agent_records
 from .blocks import CheckedBlock, check_block
 from .ledger import Ledger
 from .report import Report
@@ -71,7 +72,8 @@ class Chain:
         self.ledger.count_post_dated_reports(slot, checked.records, self.history.get_configuration(slot))
         configurations = (self.history.get_latest_configuration(slot - 1), latest)
         self.ledger.settlement.end_slot(block, checked.records, configurations, start_ms)
-        self.ledger.append_statement_steps(block, checked.statement_steps, latest.members, checked.salt)
+        salt = mix_agent_records(checked.salt, checked.records if self.genesis.salts_agent_records else [])
+        self.ledger.append_statement_steps(block, checked.statement_steps, latest.members, salt)
         self.blocks[slot] = block
         self.byte_sizes[slot] = checked.byte_size
         view_kind = get_view_kind(block.certificate.view, self.genesis.backup_views)

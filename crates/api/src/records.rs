@@ -18,6 +18,11 @@ pub(crate) fn admit_record(
     let admitter = state.get_admitter()?;
     check_limits(state, tip, &record)?;
     tip.check_record(&record).map_err(convert_error)?;
+    if matches!(&record, GovernanceRecord::Change { change, .. } if !tip.has_room_for(change)) {
+        return Err(ApiError::service_unavailable(
+            "with this change the state could exceed a peer message; repeat it once the earlier changes are in force",
+        ));
+    }
     if (state.record_throttle).try_admit_record(tip.get_link().slot.next(), &record) {
         admitter.submitter.submit_record(record);
     }
@@ -99,14 +104,10 @@ fn check_version_support(
     Ok(())
 }
 
-/// See [`Change::check_member_keys`]. Without every proof, a revoked key would look new.
-fn check_member_keys(
-    state: &State,
-    governance: &Governance,
-    change: &Change,
-) -> Result<(), ApiError> {
+/// See [`Change::check_keys`]. Without every proof, a revoked key would look new.
+fn check_keys(state: &State, governance: &Governance, change: &Change) -> Result<(), ApiError> {
     let (configurations, mut proofs) = (governance.get_configurations(), Vec::new());
-    if change.assigns_member_key() {
+    if change.assigns_key() {
         let expected_count = configurations[0].get_number() as usize;
         proofs = state.reader.list_configuration_proofs(0, expected_count);
         if proofs.len() < expected_count {
@@ -116,7 +117,7 @@ fn check_member_keys(
             )));
         }
     }
-    (change.check_member_keys(&state.genesis, &proofs, configurations)).map_err(convert_error)
+    (change.check_keys(&state.genesis, &proofs, configurations)).map_err(convert_error)
 }
 
 /// Checks what execution does not, because it depends on the release.
@@ -126,7 +127,7 @@ fn check_limits(
     record: &GovernanceRecord,
 ) -> Result<(), ApiError> {
     if let GovernanceRecord::Change { change, .. } = record {
-        check_member_keys(state, tip.get_governance(), change)?;
+        check_keys(state, tip.get_governance(), change)?;
         for operation in &change.operations {
             if let Operation::SetProtocolVersion {
                 protocol_version, ..

@@ -119,6 +119,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 permanent_id_quota,
                 settlement: settlement_agent
                     .map(|key| InitialSettlement::new(key, net_debit_cap).into()),
+                // A change can appoint an agent later, but cannot add this rule.
+                salts_agent_records: true,
                 genesis_time_ms,
                 slot_interval_ms,
                 max_block_bytes,

@@ -321,6 +321,16 @@ impl ChainState {
         self.check_agent(&change.operations)
     }
 
+    /// Returns `false` if `change` must wait until earlier ones are in force, because the state could
+    /// otherwise exceed a peer message (R11).
+    pub fn has_room_for(&self, change: &Change) -> bool {
+        (self.governance).has_room_for(
+            self.get_link().slot.next(),
+            self.get_next_start_ms(),
+            change,
+        )
+    }
+
     /// Fails if executing the [state operations](Operation::is_state_operation) of `change` would alter this state.
     pub fn check_effect(&self, change: &Change) -> Result<()> {
         let terms = (self.get_settlement().map(SettlementState::get_terms)).unwrap_or_default();
@@ -685,6 +695,10 @@ impl ChainState {
             if has_summary {
                 state.statements.add_members(latest.get_members());
                 let steps = hashes.and_then(|hashes| hashes.find_steps(&outcomes));
+                let salt = salt.map(|salt| match parameters.salts_agent_records {
+                    true => block.mix_agent_records(salt),
+                    false => salt,
+                });
                 (state.statements).append_block((block, &outcomes), steps, salt, accounts);
             }
         };

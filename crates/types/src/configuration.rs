@@ -138,6 +138,11 @@ impl Configuration {
             "version",
             "settlement needs version 4, found version {protocol_version}"
         );
+        ensure!(
+            !parameters.salts_agent_records || rules.has_settlement(),
+            "version",
+            "salts_agent_records needs version 4, found version {protocol_version}"
+        );
         for entry in members.iter().flat_map(|member| &member.directory) {
             ensure!(
                 rules.has_permanent_ids(),

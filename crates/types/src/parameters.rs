@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::error::check_range;
 use crate::settlement::InitialSettlement;
+use crate::{Hash, Result};
 
 /// The largest integer that every JSON parser represents exactly.
 pub(crate) const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
@@ -50,6 +50,12 @@ pub struct Parameters {
     #[borsh(skip)]
     #[schema(value_type = Option<InitialSettlement>)]
     pub settlement: Option<Arc<InitialSettlement>>,
+    /// Whether the settlement agent's records enter the salts, which hides the caps that precede all
+    /// transfers. Only a genesis of protocol version 4 sets it, and a stored configuration takes it
+    /// from the genesis.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[borsh(skip)]
+    pub salts_agent_records: bool,
 }
 
 impl Parameters {
@@ -69,6 +75,7 @@ impl Parameters {
             deduplication_window_ms: Some(Self::DEFAULT_DEDUPLICATION_WINDOW_MS),
             permanent_id_quota: None,
             settlement: None,
+            salts_agent_records: false,
         }
     }
 
@@ -99,6 +106,9 @@ impl Parameters {
         }
         if let Some(settlement) = &self.settlement {
             bytes.extend(settlement.compute_hash().0);
+        }
+        if self.salts_agent_records {
+            bytes.extend(Hash::compute_in_domain("delmora/v4/salts-agent-records", &[]).0);
         }
         bytes
     }

@@ -3,7 +3,8 @@
 
 use std::io::{self, Read, Write};
 
-use crate::{Block, Hash, codec};
+use crate::governance::GovernanceRecord;
+use crate::{Batch, Block, Hash, codec};
 
 /// No list is this long.
 const SALT_MARKER: [u8; 4] = [0xff; 4];
@@ -22,6 +23,16 @@ impl Block {
             }
         }
         Hash::compute_in_domain("delmora/v3/block-salt", &[signatures.as_flattened()])
+    }
+
+    /// Returns `salt` combined with each record of the settlement agent, valid or not. No member
+    /// receives their signatures, so the seed is secret from the first slot that sets a cap.
+    pub(crate) fn mix_agent_records(&self, salt: Hash) -> Hash {
+        (self.get_batches().iter().filter_map(Batch::get_record))
+            .filter(|record| GovernanceRecord::is_agent_record(record))
+            .fold(salt, |salt, record| {
+                Hash::compute_in_domain("delmora/v4/record-salt", &[&salt.0, record])
+            })
     }
 }
 

@@ -52,6 +52,13 @@ pub const fn get_max_finalized_block_bytes(max_block_bytes: usize) -> usize {
     max_block_bytes + max_result_bytes + MAX_SIGNATURE_SET_BYTES + FIXED_BYTES
 }
 
+/// Returns whether [`MessageLimits::max_sync_bytes`] holds scheduled amendments of `byte_count` bytes that
+/// add `added_member_count` members. Half of the room of one amendment is left for small changes.
+pub(crate) fn has_room_for_amendments(byte_count: usize, added_member_count: usize) -> bool {
+    byte_count + added_member_count * (HEAD_BYTES + IDENTITY_BYTES)
+        <= Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES / 2
+}
+
 /// The limits on the encoding of one peer message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MessageLimits {

@@ -345,7 +345,7 @@ impl StatementTree {
     }
 
     /// `steps` are those of `block` and `outcomes`, if they are known.
-    /// `salt` is [`Block::compute_salt`] from protocol version 3 on. `accounts` are all accounts'
+    /// `salt` enters the seed from protocol version 3 on. `accounts` are all accounts'
     /// hashes after the block, and the indexes of those that are new or changed.
     pub(crate) fn append_block(
         &mut self,

@@ -288,3 +288,39 @@ async fn only_the_unaltered_schedule_proves_the_change_status() {
         assert!(ChangeStatus::from_schedule(genesis, &proof, &altered).is_err());
     }
 }
+
+/// KB524.
+#[tokio::test]
+async fn a_large_change_waits_for_an_earlier_one_and_a_small_change_does_not() {
+    let fixture = Fixture::start().await;
+    let add_members = |number: u64| {
+        let add_member = |index: u32| {
+            let id = 2_000 * number as u32 + index;
+            let seed = delmora_types::Hash::compute(&[&id.to_be_bytes()]).0;
+            Operation::AddMember {
+                id: MemberId(id),
+                public_key: SecretKey::from_seed(seed).get_public_key(),
+            }
+        };
+        let change = Change {
+            operations: (0..1_700).map(add_member).collect(),
+            ..build_change(number)
+        };
+        approve_change(&fixture, change, 3)
+    };
+    let post_record = async |record: &RecordRequest| {
+        (fixture.build_post(RECORDS_PATH).json(record).send().await).unwrap()
+    };
+    let (first, second) = (add_members(1), add_members(2));
+    assert!(post_record(&first).await.status().is_success());
+    let batch = GovernanceRecord::from(first).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    let problem = expect_problem(post_record(&second).await, 503, None).await;
+    assert!(problem.detail.contains("earlier changes"), "{problem:?}");
+    let small = approve_change(&fixture, build_change(2), 3);
+    assert!(post_record(&small).await.status().is_success());
+    for _ in 0..WINDOW {
+        fixture.finalize_block(&[]);
+    }
+    assert!(post_record(&second).await.status().is_success());
+}

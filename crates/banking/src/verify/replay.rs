@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use delmora_execution::execute_hashed_block;
 use delmora_types::{
     BlockHashes, ChainState, FinalizedBlock, Genesis, GenesisVerifier, IndexEntry, IndexUpdate,
-    Outcome, TransferKey, Verifier,
+    Outcome, SwitchRules, TransferKey, Verifier,
 };
 
 use super::id_index::{IdIndex, IndexSizes};
@@ -197,9 +197,13 @@ impl Replay {
         self.start_signature_check(block)?;
         let entries = self.wait_for_entries(pending)?;
         let hashes = Some(&pending.hashes);
-        let Ok(executed) = execute_hashed_block(&self.state, &block.block, hashes, &entries);
+        let Ok(mut executed) = execute_hashed_block(&self.state, &block.block, hashes, &entries);
         let replayed = executed.to_finalized(block.certificate.clone());
         if replayed.link != block.link {
+            // G9: the recomputed outcomes, under the rules of a quorum that ran release 0.4.0.
+            executed = self.state.repeat_block(&replayed, SwitchRules::InForce);
+        }
+        if executed.state.get_link() != block.link {
             let mut pairs = block.outcomes.iter().zip(&replayed.outcomes).enumerate();
             match pairs.find(|(_, (stated, replayed))| stated != replayed) {
                 Some((index, (stated, replayed))) => bail!(

@@ -15,6 +15,7 @@ use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{FileComparison, audit_chains_with_files};
 use delmora_execution::MemoryLedger;
 use delmora_types::dealer::{DealtNetwork, deal_network};
+use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
 use delmora_types::settlement::{AgentAction, AgentRecord, InitialCap, InitialSettlement};
 use delmora_types::*;
 use rand::prelude::*;
@@ -202,6 +203,41 @@ fn a_replay_yields_every_outcome_of_the_ledger() {
         let reports = chain.replay_blocks(ReplayMode::OutcomesAndSignatures);
         assert_eq!(reports.unwrap()[0].proved_slot, Slot(300));
     }
+}
+
+/// KB600. Only release 0.5.0 executes a second change of an address before version 4 is in force.
+#[test]
+fn a_replay_accepts_the_switch_of_a_quorum_that_ran_release_0_4_0() {
+    let mut chain = Chain::new(3);
+    let (keys, network_id) = (chain.keys.clone(), chain.keys.genesis.get_network_id());
+    let set_address = |slot: u64| {
+        let action = ValidatorAction::SetAddress {
+            address: format!("host:{}", slot + 1),
+            last_slot: Slot(slot) + ValidatorAction::MOVE_VALIDITY_SLOTS,
+        };
+        let key = keys.validator_keys[0].get_secret_key();
+        vec![action.sign(&network_id, ValidatorIndex(0), key).to_batch()]
+    };
+    let switch = Operation::SetProtocolVersion {
+        protocol_version: 4,
+        deduplication_window_ms: None,
+    };
+    let change = Change::new(&keys.genesis, 1, vec![switch], u64::MAX);
+    let approvals = keys.sign_message(&change.build_approval_message(&network_id), 1);
+    chain.append_batches(set_address(1), 0);
+    let record = GovernanceRecord::Change { change, approvals };
+    chain.append_batches(vec![record.to_batch()], 0);
+    let parent = chain.ledger.state.clone();
+    chain.append_batches(set_address(3), 0);
+    let scheduled = chain.blocks.pop().unwrap();
+    let executed = parent.repeat_block(&scheduled, SwitchRules::InForce);
+    assert_ne!(executed.state.get_link(), scheduled.link);
+    chain
+        .blocks
+        .push(executed.to_finalized(scheduled.certificate));
+    chain.ledger.state = executed.state;
+    chain.append_random_blocks(3 * WINDOW as usize, 1);
+    chain.replay_blocks(ReplayMode::Outcomes).unwrap();
 }
 
 #[test]

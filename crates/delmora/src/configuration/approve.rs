@@ -34,7 +34,7 @@ pub struct Arguments {
 }
 
 /// Verifies and prints the proposal at `path`, and returns it with the latest proved configuration
-/// and the result of checking its member keys against every known proof.
+/// and the result of checking its keys against every known proof.
 pub(super) fn print_proposal(
     path: &Path,
     offline: &OfflineArguments,
@@ -60,7 +60,7 @@ pub(super) fn print_proposal(
     let configuration = baseline.get_configuration();
     let (genesis, proofs) = (verifier.get_genesis(), verifier.list_proofs(0));
     let key_check = (proposal.change)
-        .check_member_keys(genesis, &proofs, std::slice::from_ref(configuration))
+        .check_keys(genesis, &proofs, std::slice::from_ref(configuration))
         .context("this change is unsafe, or has been executed already");
     Ok((proposal, configuration.clone(), key_check))
 }

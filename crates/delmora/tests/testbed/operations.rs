@@ -79,6 +79,8 @@ impl Network {
 
         let genesis = Genesis::load(bank.join("genesis.json")).unwrap();
         assert_eq!(genesis.get_parameters().genesis_time_ms, 1_768_464_000_000);
+        // KB692.
+        assert!(genesis.get_parameters().salts_agent_records);
         for output in outputs {
             assert_eq!(output, format!("network_id {}\n", genesis.get_network_id()));
         }

@@ -400,18 +400,52 @@ fn a_path_proves_one_account_and_shows_no_change_of_another() {
     );
 }
 
-/// KB692. The attacker's copy of the chain sets the guessed cap with a record of its own.
+/// Returns the hashes that a member can read after a cap is set by a record that expires `offset_ms` later.
+fn commit_to_cap(mut chain: CappedChain, offset_ms: u64) -> Vec<Hash> {
+    let mut record = chain.build_record(build_cap(Some(1), "EUR", 5_000));
+    record.expires_at_ms += offset_ms;
+    let batch = chain.sign_record(record).to_batch();
+    chain.chain.append_batches(vec![batch], 0);
+    assert_eq!(chain.get_account(1).currencies[0].cap_minor, 5_000);
+    let mut hashes = Vec::new();
+    for _ in 0..2 {
+        let state = &chain.chain.ledger.state;
+        let schedule = state.encode_schedule(state.get_link().slot);
+        hashes.push(state.get_statements().compute_root());
+        hashes.push(Hash(*schedule.last_chunk().unwrap()));
+        chain.append_payments(&[(0, 2, 1)]);
+    }
+    hashes
+}
+
+/// KB692. The attacker is member 0. Its copy of the chain sets the guessed cap with a record of its own.
 #[test]
-#[should_panic = "statements_root confirms the guessed cap"]
 fn no_commitment_confirms_a_guess_of_a_cap_that_precedes_all_transfers() {
-    let [actual, guessed] = [0, 1].map(|offset_ms| {
-        let mut chain = CappedChain::new(0);
-        let mut record = chain.build_record(build_cap(Some(1), "EUR", 5_000));
-        record.expires_at_ms += offset_ms;
-        let batch = chain.sign_record(record).to_batch();
-        chain.chain.append_batches(vec![batch], 0);
-        assert_eq!(chain.get_account(1).currencies[0].cap_minor, 5_000);
-        chain.chain.ledger.state.get_statements().compute_root()
-    });
-    assert_ne!(actual, guessed, "statements_root confirms the guessed cap");
+    let public_key = get_agent_key().get_public_key();
+    for is_agent_in_genesis in [true, false] {
+        let [actual, guessed] = [0, 1].map(|offset_ms| {
+            let settlement = InitialSettlement::new(public_key, Vec::new());
+            let parameters = Parameters {
+                settlement: is_agent_in_genesis.then(|| settlement.into()),
+                salts_agent_records: true,
+                ..build_parameters()
+            };
+            let mut chain = Chain::from_parameters(4, parameters);
+            if !is_agent_in_genesis {
+                chain.append_change(Operation::SetSettlementAgent { public_key });
+            }
+            commit_to_cap(CappedChain::from_chain(chain), offset_ms)
+        });
+        assert!(
+            (actual.iter().zip(guessed)).all(|(actual, guessed)| *actual != guessed),
+            "a commitment confirms the guessed cap"
+        );
+    }
+}
+
+/// The chains of release 0.5.0 replay only if this holds.
+#[test]
+fn no_record_enters_the_salts_of_a_genesis_without_that_rule() {
+    let [first, second] = [0, 1].map(|offset_ms| commit_to_cap(CappedChain::new(0), offset_ms));
+    assert_eq!(first, second);
 }

@@ -6,7 +6,7 @@ use delmora_execution::MemoryLedger;
 use delmora_storage::{Ledger, MemoryFileSystem, StorageError};
 use delmora_types::dealer::deal_network;
 use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
-use delmora_types::{Block, Manifest, Parameters, Slot, SwitchRules, ValidatorIndex};
+use delmora_types::{Block, GapContent, Manifest, Parameters, Slot, SwitchRules, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -140,6 +140,44 @@ fn a_start_corrects_the_slots_of_release_0_4_0_despite_a_power_loss() {
     }
     assert!(diverged_count > 100, "diverged_count is {diverged_count}");
     assert!(crash_count > 50, "crash_count is {crash_count}");
+}
+
+/// The remainder of KB600: the ledger has no state from which it could execute that slot again.
+#[test]
+#[should_panic = "KB600: the start keeps a wrong chain hash"]
+fn a_start_corrects_a_slot_that_release_0_4_0_has_executed_after_a_state_sync() {
+    let machine = Machine {
+        chain: &SWITCHED_CHAIN,
+        ..Machine::new(MemoryFileSystem::new(1), false)
+    };
+    let (mut ledger, slot) = (machine.open_ledger().unwrap(), SWITCH_SLOT + 5);
+    SWITCHED_CHAIN.install_state(&mut ledger, slot - 1).unwrap();
+    let (parent, expected) = (
+        &SWITCHED_CHAIN.states[slot as usize - 2],
+        SWITCHED_CHAIN.get_block(slot),
+    );
+    let executed = parent.repeat_block(expected, SwitchRules::InForce);
+    // An append needs the index's key lists. The blocks before the sync are not restored yet.
+    while let Some(gap) =
+        (ledger.get_reader().list_gaps().into_iter()).find(|gap| gap.content != GapContent::Blocks)
+    {
+        SWITCHED_CHAIN.serve_gap(&ledger.get_reader(), gap).unwrap();
+        run_tasks(&ledger, 1);
+    }
+    (ledger.append_executed_block(executed, expected.certificate.clone())).unwrap();
+    run_tasks(&ledger, 1);
+    drop(ledger);
+    let link = machine
+        .open_ledger()
+        .unwrap()
+        .get_reader()
+        .get_state()
+        .get_link();
+    assert_eq!(link.slot, expected.link.slot);
+    assert_eq!(
+        link, expected.link,
+        "KB600: the start keeps a wrong chain hash"
+    );
 }
 
 #[test]

@@ -39,6 +39,7 @@ impl ChainParameters {
         let parameters = Parameters {
             permanent_id_quota: self.permanent_id_quota,
             settlement: None,
+            salts_agent_records: false,
             genesis_time_ms,
             slot_interval_ms: self.slot_interval_ms.unwrap_or(defaults.slot_interval_ms),
             max_block_bytes: self.max_block_bytes.unwrap_or(defaults.max_block_bytes),

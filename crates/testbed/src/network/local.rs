@@ -89,6 +89,7 @@ fn create_identities(options: &NetworkOptions, peers: &[SocketAddr]) -> Result<(
         seed: options.seed,
         parameters: Parameters {
             settlement: options.settlement.clone().map(Into::into),
+            salts_agent_records: options.settlement.is_some(),
             ..(options.parameters).build_parameters(get_unix_time_ms() + startup_ms)?
         },
         validators: validators.collect(),

@@ -119,6 +119,7 @@ const POST_DATED_TIMES_TAG: u8 = 5;
 const LEADERS_TAG: u8 = 6;
 const KEY_RETIREMENT_TAG: u8 = 7;
 /// The tags of a [`ValidatorAction`].
+const SET_ADDRESS_TAG: u8 = 0;
 const REVIEW_TAG: u8 = 2;
 const REVEAL_TAG: u8 = 3;
 
@@ -248,6 +249,16 @@ impl GovernanceRecord {
     /// Returns whether `bytes` start as a [`Self::Change`]. It takes constant time.
     pub fn is_change(bytes: &[u8]) -> bool {
         matches!(bytes, [CHANGE_TAG | EXPIRING_CHANGE_TAG, ..])
+    }
+
+    /// Returns whether `bytes` start as a [`Self::Settlement`]. It takes constant time.
+    pub(crate) fn is_agent_record(bytes: &[u8]) -> bool {
+        matches!(bytes, [SETTLEMENT_TAG, ..])
+    }
+
+    /// Returns whether `bytes` start as a [`ValidatorAction::SetAddress`]. It takes constant time.
+    pub fn is_address_change(bytes: &[u8]) -> bool {
+        matches!(bytes, [VALIDATOR_TAG, _, _, SET_ADDRESS_TAG, ..])
     }
 
     /// Returns the record by which the owner of `key` suspends itself.

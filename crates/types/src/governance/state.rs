@@ -16,8 +16,8 @@ use super::{
 use crate::error::{check_range, ensure};
 use crate::{
     ChainLink, CoinSecretShare, CommitCertificate, Configuration, ConfigurationContents,
-    FinalizedBlock, Genesis, Hash, Header, Result, SecretKey, Slot, SlotCommitment, ValidatorIndex,
-    codec,
+    FinalizedBlock, Genesis, Hash, Header, Result, SecretKey, Slot, SlotCommitment, SwitchRules,
+    ValidatorIndex, codec,
 };
 
 /// An amendment whose slot is not anchored yet.
@@ -128,12 +128,15 @@ impl Governance {
         // Each yields a configuration with its own list of all members.
         let (max_count, count) = (initial.window, state.scheduled.len() as u64);
         check_range("scheduled amendment count", count, 0..=max_count)?;
-        if (initial.permanent_id_quota.is_some() || initial.settlement.is_some())
+        if (initial.permanent_id_quota.is_some()
+            || initial.settlement.is_some()
+            || initial.salts_agent_records)
             && let Some(anchored) = &mut Arc::make_mut(&mut state).anchored
         {
             let parameters = &mut Arc::make_mut(anchored).parameters;
             parameters.permanent_id_quota = initial.permanent_id_quota;
             parameters.settlement = initial.settlement.clone();
+            parameters.salts_agent_records = initial.salts_agent_records;
         }
         let mut configuration = match &state.anchored {
             Some(contents) => {
@@ -277,14 +280,28 @@ impl Governance {
             ..
         } = finalized;
         let proof = self.build_proof(block.get_header(), certificate);
-        self.execute_block(
-            &ChainLink {
-                slot: link.slot.saturating_sub(1),
-                ..*link
-            },
-            block,
-            crate::SwitchRules::Scheduled,
-        );
+        let parent = ChainLink {
+            slot: link.slot.saturating_sub(1),
+            ..*link
+        };
+        let execute_records = |rules| {
+            let mut next = self.clone();
+            next.execute_block(&parent, block, rules);
+            next
+        };
+        let is_stated = |next: &Self| {
+            (finalized.execution.iter()).all(|execution| {
+                execution.summary.configuration_hash == next.get_latest().get_hash()
+            })
+        };
+        // G9: a quorum that ran release 0.4.0 has anchored the result of its rules.
+        let scheduled = execute_records(SwitchRules::Scheduled);
+        *self = match is_stated(&scheduled) {
+            true => scheduled,
+            false => Some(execute_records(SwitchRules::InForce))
+                .filter(is_stated)
+                .unwrap_or(scheduled),
+        };
         self.set_evidence(
             link.slot,
             Some(block.get_block_hash()).zip(finalized.get_commitment()),

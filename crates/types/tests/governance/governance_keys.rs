@@ -4,6 +4,7 @@ use delmora_types::governance::*;
 use delmora_types::*;
 
 use crate::chain::Chain;
+use crate::common::assert_error_contains;
 
 /// The arguments are indexes of `chain.keys`.
 fn set_key(chain: &Chain, validator: usize, governance: usize) -> Operation {
@@ -170,4 +171,73 @@ fn the_encodings_of_a_governance_key_are_pinned() {
             .to_string(),
         "d1e84dd2bcafee4e861ea6d11f14716df6351d86be62ca1667abd3526404f3e0"
     );
+}
+
+/// Applies the rules of approvers and of admission to a change with `operations`.
+fn check_keys(chain: &Chain, operations: Vec<Operation>) -> Result<()> {
+    let GovernanceRecord::Change { change, .. } = chain.approve_change(operations) else {
+        unreachable!()
+    };
+    let configurations = chain.get_governance().get_configurations();
+    assert!(change.assigns_key());
+    change.check_keys(&chain.network.genesis, &chain.proofs, configurations)?;
+    chain.ledger.state.check_change(&change)
+}
+
+/// KB1030.
+#[test]
+fn no_role_gets_a_key_that_any_role_has_lost() {
+    let mut chain = Chain::with_version(4);
+    let keys = Vec::from_iter(chain.keys.iter().map(SecretKey::get_public_key));
+    let id = MemberId(0);
+    let member_key = chain.network.genesis.get_members()[0].public_key;
+    chain.apply_change(vec![set_key(&chain, 0, 9), set_key(&chain, 1, 10)]);
+    let public_key = keys[12];
+    chain.apply_change(vec![
+        set_key(&chain, 1, 11),
+        Operation::SetMemberKey { id, public_key },
+    ]);
+    chain.change_validators(1, 1);
+    while chain.get_governance().get_validator_change().is_some() {
+        chain.append_actions(|_, _| true);
+    }
+    chain.append_window();
+
+    let list_operations = |public_key| {
+        [
+            Operation::SetMemberKey { id, public_key },
+            Operation::SetGovernanceKey {
+                validator_key: keys[1],
+                governance_key: public_key,
+            },
+            Operation::AddValidator {
+                public_key,
+                region: "region".into(),
+                address: "host:3".into(),
+            },
+            Operation::SetSettlementAgent { public_key },
+        ]
+    };
+    // The keys of the removed validator, the replaced governance key and the replaced member key.
+    for revoked_key in [keys[0], keys[9], keys[10], member_key] {
+        for operation in list_operations(revoked_key) {
+            assert_error_contains(check_keys(&chain, vec![operation]), "needs a new key");
+        }
+    }
+    for operation in list_operations(keys[13]) {
+        assert_eq!(check_keys(&chain, vec![operation]), Ok(()));
+    }
+    assert_eq!(check_keys(&chain, vec![set_key(&chain, 1, 11)]), Ok(()));
+
+    // The change that replaces a key cannot keep it valid either.
+    for (validator, expected) in [(1, "more than one"), (2, "needs a new key")] {
+        let operations = vec![set_key(&chain, 1, 13), set_key(&chain, validator, 11)];
+        assert_error_contains(check_keys(&chain, operations), expected);
+    }
+    let public_key = keys[11];
+    let operations = vec![
+        set_key(&chain, 1, 13),
+        Operation::SetSettlementAgent { public_key },
+    ];
+    assert_error_contains(check_keys(&chain, operations), "needs a new key");
 }

@@ -250,7 +250,7 @@ fn no_accepted_change_restores_a_revoked_key_or_resumes_a_member_with_an_earlier
             let GovernanceRecord::Change { change, .. } = &record else {
                 unreachable!()
             };
-            if (change.check_member_keys(&genesis, &[], &configurations)).is_err()
+            if (change.check_keys(&genesis, &[], &configurations)).is_err()
                 || chain.ledger.state.check_record(&record).is_err()
             {
                 continue;

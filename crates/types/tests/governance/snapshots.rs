@@ -1,12 +1,12 @@
 //! The cost of a false snapshot (R11).
 
 use allocation_counter::measure;
-use delmora_types::governance::Amendment;
+use delmora_types::governance::{Amendment, GovernanceRecord, Operation};
 use delmora_types::*;
 
 use crate::amendments::build_false_member;
 use crate::chain::{Chain, WINDOW};
-use crate::common::assert_error_contains;
+use crate::common::{GENESIS_TIME_MS, assert_error_contains};
 
 /// Returns the snapshot of `chain`, which has had no change, with false scheduled amendments.
 fn inflate_snapshot(chain: &Chain, member_count: u32, amendment_count: u64) -> ChainSnapshot {
@@ -60,4 +60,37 @@ fn a_false_snapshot_is_refused_before_its_configurations_are_built() {
         assert_error_contains(result.map(drop), "snapshot");
     });
     assert!(allocations.bytes_total < 8 * byte_count, "{allocations:?}");
+}
+
+/// KB524. A change of nearly the largest size is offered for every slot of a window.
+#[test]
+fn the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_admitted() {
+    let parameters = Parameters {
+        window: 16,
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    let network = dealer::deal_network(1, parameters, &[("region", "host:1"); 4], 2).unwrap();
+    let mut chain = Chain::from_network(network);
+    for slot in 1..=20 {
+        let first_id = chain.get_governance().get_latest().get_members().len() as u32;
+        let add_member = |id: u32| Operation::AddMember {
+            id: MemberId(id),
+            public_key: SecretKey::from_seed(Hash::compute(&[&id.to_be_bytes()]).0)
+                .get_public_key(),
+        };
+        let record = chain.approve_change((first_id..first_id + 1_700).map(add_member).collect());
+        let is_admitted = matches!(&record, GovernanceRecord::Change { change, .. } if chain.ledger.state.has_room_for(change));
+        chain.append_block(Vec::from_iter(is_admitted.then(|| record.to_batch())));
+        let (state, configuration) = (&chain.ledger.state, chain.ledger.state.get_configuration());
+        let block_bytes = size_limits::get_max_finalized_block_bytes(
+            configuration.get_parameters().max_block_bytes,
+        );
+        let byte_count = borsh::to_vec(&state.to_snapshot()).unwrap().len() + block_bytes;
+        let limit = size_limits::MessageLimits::from_configuration(configuration).max_sync_bytes;
+        assert!(
+            byte_count <= limit,
+            "slot {slot}: {byte_count} bytes exceed {limit}"
+        );
+    }
+    assert_eq!(chain.get_governance().get_change_count(), 2);
 }

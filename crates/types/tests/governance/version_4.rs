@@ -227,3 +227,21 @@ fn leader_regions_need_version_4_and_a_validator_and_are_part_of_the_state() {
     chain.append_window();
     assert!(has_region(&chain));
 }
+
+#[test]
+fn the_rule_on_salts_is_in_the_network_id_and_outlasts_a_change_and_a_snapshot() {
+    let plain = Chain::with_version(4).network;
+    let parameters = Parameters {
+        salts_agent_records: true,
+        ..plain.genesis.get_parameters().clone()
+    };
+    let network = dealer::deal_network(1, parameters, &[("region", "host:1"); 4], 2).unwrap();
+    assert_ne!(
+        network.genesis.get_network_id(),
+        plain.genesis.get_network_id()
+    );
+    assert_error_contains(network.genesis.with_protocol_version(3), "needs version 4");
+    let mut chain = Chain::from_network(network);
+    let configuration = chain.apply_change(vec![Operation::SuspendMember { id: MemberId(1) }]);
+    assert!(configuration.get_parameters().salts_agent_records);
+}

@@ -4,7 +4,11 @@ use super::Governance;
 use super::executor::Executor;
 use crate::governance::{Change, GovernanceRecord, Operation};
 use crate::memoization::memoize_result;
-use crate::{Batch, Block, ChainLink, Result, Slot, SwitchRules};
+use crate::size_limits::has_room_for_amendments;
+use crate::{Batch, Block, ChainLink, Configuration, Result, Slot, SwitchRules, codec};
+
+/// A change with operations of this size never waits, so that no urgent one does. It holds 25 new member keys.
+const SMALL_CHANGE_BYTES: usize = 1 << 10;
 
 impl Governance {
     /// See [`crate::ChainState::check_change`].
@@ -27,6 +31,26 @@ impl Governance {
             GovernanceRecord::Change { change, .. } => self.check_admission(change),
             _ => Ok(()),
         }
+    }
+
+    /// See [`crate::ChainState::has_room_for`].
+    pub(crate) fn has_room_for(&self, slot: Slot, start_ms: u64, change: &Change) -> bool {
+        let mut executor = self.create_executor(slot, start_ms);
+        if self.state.scheduled.is_empty()
+            || codec::encode_value(&change.operations).len() <= SMALL_CHANGE_BYTES
+            || executor.execute_change(change).is_err()
+        {
+            return true;
+        }
+        executor.finish_slot().is_none_or(|next| {
+            let count_members = |configuration: &Configuration| configuration.get_members().len();
+            let added_count =
+                count_members(next.get_latest()) - count_members(&self.configurations[0]);
+            has_room_for_amendments(
+                codec::encode_value(&next.state.scheduled).len(),
+                added_count,
+            )
+        })
     }
 
     fn create_executor(&self, slot: Slot, start_ms: u64) -> Executor<'_> {
