@@ -29,6 +29,22 @@ impl Simulation {
             .push_back((self.queue.now_ms + delay_ms, change));
     }
 
+    /// Runs `delmora configuration set-address` for `validator`, and has only `origin` admit the record.
+    pub fn submit_address(
+        &mut self,
+        validator: ValidatorIndex,
+        origin: ValidatorIndex,
+        address: &str,
+    ) {
+        let action = ValidatorAction::SetAddress {
+            address: address.to_owned(),
+            last_slot: self.get_tip() + ValidatorAction::MOVE_VALIDITY_SLOTS,
+        };
+        let key = &self.keyring.validator_keys[validator.to_usize()];
+        let record = action.sign(&self.keyring.genesis.get_network_id(), validator, key);
+        self.push_input(origin.to_usize(), Input::SubmitRecord(record));
+    }
+
     /// Sets `trusted_configuration` for the validators that start from now on.
     pub fn set_trusted_configuration(&mut self, trusted: TrustedConfiguration) {
         self.operators.trusted_configuration = Some(trusted);

@@ -157,6 +157,13 @@ impl Origin {
         });
     }
 
+    /// G1: withdraws the new addresses that could undo a later change.
+    fn withdraw_stale_addresses(&mut self, context: &Context) {
+        if self.records.take_address_expiry(context) {
+            self.withdraw_records(GovernanceRecord::is_address_change);
+        }
+    }
+
     pub fn get_pending_bytes(&self) -> usize {
         let batch_sizes = self
             .sealed

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use delmora_types::governance::GovernanceRecord;
-use delmora_types::{Batch, Block, Header, PostDatedTimes, ValidatorIndex};
+use delmora_types::{Batch, Block, Header, PostDatedTimes, Slot, ValidatorIndex};
 
 use crate::context::Context;
 use crate::message::MAX_BATCH_BYTES;
@@ -11,11 +11,21 @@ use crate::message::MAX_BATCH_BYTES;
 /// Limit on the records from the driver. Further ones are dropped, and their senders repeat them.
 const MAX_SUBMITTED_COUNT: usize = 64;
 
+/// Execution accepts a new address for an hour. Its sender repeats it for as long as it waits.
+const ADDRESS_LIFETIME_SLOTS: u64 = 64;
+
+fn get_chain_position(context: &Context) -> (Slot, u64) {
+    let latest = context.chain.state.get_governance().get_latest();
+    (context.chain.get_finalized(), latest.get_number())
+}
+
 #[derive(Default)]
 pub(crate) struct Records {
     /// Each with the participant that sent it, until a block holds it.
     pending: Vec<(Option<ValidatorIndex>, Batch)>,
     checked_senders: BTreeSet<ValidatorIndex>,
+    /// The finalized slot and the latest configuration's number when the oldest pending address was added.
+    oldest_address_at: Option<(Slot, u64)>,
 }
 
 impl Records {
@@ -44,6 +54,13 @@ impl Records {
                     .count()
                     < MAX_SUBMITTED_COUNT
             {
+                if batch
+                    .get_record()
+                    .is_some_and(GovernanceRecord::is_address_change)
+                {
+                    self.oldest_address_at
+                        .get_or_insert(get_chain_position(context));
+                }
                 self.pending.push((sender, batch));
             }
         }
@@ -63,6 +80,15 @@ impl Records {
                 (times.clone()).sign_report(&context.network_id, own_index, &context.secret_key);
             self.add_records(context, None, &[record]);
         }
+    }
+
+    /// G1: returns whether a pending address may precede a later change of it, and then starts a new period.
+    pub(super) fn take_address_expiry(&mut self, context: &Context) -> bool {
+        let (slot, number) = get_chain_position(context);
+        let is_expired = |(added_slot, added_number): &mut (Slot, u64)| {
+            *added_number != number || *added_slot + ADDRESS_LIFETIME_SLOTS < slot
+        };
+        self.oldest_address_at.take_if(is_expired).is_some()
     }
 
     pub(super) fn remove_included(&mut self, block: &Block) {

@@ -606,6 +606,36 @@ fn delayed_reviews_do_not_schedule_a_set_that_has_stopped() -> Verdict {
     Ok(())
 }
 
+/// KB1031.
+#[test]
+fn an_address_that_a_cut_off_origin_holds_does_not_undo_a_later_move() -> Verdict {
+    let list_addresses = |simulation: &Simulation| {
+        let validators = simulation.get_governance().get_latest().get_validators();
+        Vec::from_iter(validators.iter().map(|info| info.address.clone()))
+    };
+    for partition_ms in [0, 5_000, 60_000] {
+        let mut simulation = start_network(Scenario::new(1, 4).with_changes(0), 2_000)?;
+        let partition =
+            simulation.start_fault(Fault::Partition((1..4).into(), LinkEffect::Disconnect))?;
+        for index in 0..4 {
+            simulation.submit_address(ValidatorIndex(index), ValidatorIndex(0), "held:7000");
+        }
+        simulation.plan_change(1_000, PlannedChange::MoveValidator);
+        simulation.require_planned_changes()?;
+        simulation.run_for(partition_ms)?;
+        let expected = list_addresses(&simulation);
+        assert!(expected.contains(&"moved:7000".to_owned()));
+        simulation.end_fault(partition)?;
+        simulation.run_for(40_000)?;
+        assert_eq!(list_addresses(&simulation), expected, "{partition_ms} ms");
+
+        simulation.submit_address(ValidatorIndex(1), ValidatorIndex(0), "new:7000");
+        simulation.run_for(5_000)?;
+        assert_eq!(list_addresses(&simulation)[1], "new:7000");
+    }
+    Ok(())
+}
+
 /// The remainder of KB860 and KB861: a record that is already in a proposal cannot be withdrawn.
 #[test]
 #[should_panic = "KB860: proposed reviews scheduled a set that has stopped"]
