@@ -43,14 +43,17 @@ pub fn add_stored_proofs(verifier: &ProofVerifier, data_directory: &Path) -> Res
     verifier.add_proofs(&proofs).context("configurations/")
 }
 
-/// Requires an intact permanent log in `data_directory`. It trusts the blocks, which the caller must verify.
-pub fn verify_permanent_log(
+/// Requires an intact permanent log in `data_directory`, and intact history and statement objects in its
+/// cold store. Returns the number of missing statement objects. It trusts the blocks, which the caller must verify.
+pub fn verify_derived_data(
     genesis: &Genesis,
     data_directory: &Path,
     cold_store_url: Option<&Url>,
-) -> Result<()> {
+) -> Result<u64> {
     let cold_store = cold_store_url.map(build_cold_store_config);
-    Ok(ArchiveReader::open(data_directory, cold_store.as_ref())?.verify_permanent_log(genesis)?)
+    let reader = ArchiveReader::open(data_directory, cold_store.as_ref())?;
+    reader.verify_permanent_log(genesis)?;
+    Ok(reader.verify_cold_indexes(genesis)?)
 }
 
 fn build_cold_store_config(url: &Url) -> ColdStoreConfig {

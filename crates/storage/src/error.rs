@@ -61,6 +61,11 @@ pub enum StorageError {
     /// The verification of a data directory has found a fault in its permanent log.
     #[error("permanent log {directory}: {reason}; a running validator restores it")]
     PermanentLog { directory: PathBuf, reason: String },
+    /// The verification of a cold store has found a fault in an object of the history or the statement index.
+    #[error(
+        "cold store: object {name} is missing, damaged or of another chain; copy it again, or let a running validator rebuild it from the blocks"
+    )]
+    ColdIndexObject { name: String },
     /// The cold store is misconfigured, unreachable or returned other bytes than were uploaded.
     #[error("cold store: {reason}")]
     ColdStore { reason: String },

@@ -29,7 +29,7 @@ pub use file_system::{
 pub use file_system::{DiskFault, MemoryFileSystem};
 pub use index::{
     DiskIndex, HistoryAnswer, HistoryQuery, IndexConfig, IndexOptions, IndexStatistics, IndexTip,
-    KeyListSource,
+    KeyListSource, verify_cold_history,
 };
 pub use ledger::{
     BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, ProofStore,

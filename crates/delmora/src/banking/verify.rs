@@ -20,7 +20,7 @@ use delmora_types::{Genesis, print_diagnostic, print_line};
 use super::file_verifier::FileVerifier;
 use super::verify_validators::print_validator_checks;
 use super::{InputArguments, OfflineArguments, run_until_interrupt};
-use crate::stored_archive::{open_archive, verify_permanent_log};
+use crate::stored_archive::{open_archive, verify_derived_data};
 
 #[derive(Args)]
 #[command(mut_args(restrict_argument))]
@@ -119,18 +119,18 @@ impl Inputs {
     }
 }
 
-/// Starts the check of the permanent log of each directory in `paths`, so that it runs beside that of the blocks.
+/// Starts [`verify_derived_data`] for each directory in `paths`, so that it runs beside the check of the blocks.
 fn start_log_checks(
     genesis: &Genesis,
     paths: &[PathBuf],
     cold_store_urls: &[url::Url],
-) -> Vec<Option<JoinHandle<Result<()>>>> {
+) -> Vec<Option<JoinHandle<Result<u64>>>> {
     let mut cold_store_urls = cold_store_urls.iter().cycle();
     let start_check = |path: &PathBuf| {
         path.is_dir().then(|| {
             let (genesis, path) = (genesis.clone(), path.clone());
             let url = cold_store_urls.next().cloned();
-            std::thread::spawn(move || verify_permanent_log(&genesis, &path, url.as_ref()))
+            std::thread::spawn(move || verify_derived_data(&genesis, &path, url.as_ref()))
         })
     };
     paths.iter().map(start_check).collect()
@@ -213,10 +213,20 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         print_line!("{}: verified {}", path.display(), report.coverage);
         if let Some(thread) = log_check {
-            (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            let missing_count =
+                (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
             print_line!(
                 "  checked the blocks and the permanent log, not wal/, index/ or configurations/"
             );
+            match (arguments.cold_store.is_empty(), missing_count) {
+                (true, _) => {}
+                (false, 0) => {
+                    print_line!("  checked the history and statement objects of the cold store")
+                }
+                (false, _) => print_line!(
+                    "  the cold store LACKS {missing_count} statement objects; copy them again, or the validator answers 503 for their slots until it has rebuilt them"
+                ),
+            }
         }
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
             print_line!("  chain hash of slot {last_slot}: {chain_hash}");

@@ -15,8 +15,10 @@ use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
 use crate::error::WithPath;
 use crate::permanent_log::verify_permanent_log;
+use crate::statements::verify_cold_statements;
 use crate::{
-    ColdStore, ColdStoreConfig, Directory, DiskFileSystem, OpenMode, Result, StorageError,
+    ColdStore, ColdStoreConfig, Directory, DiskFileSystem, INDEX_DIRECTORY, OpenMode, Result,
+    StorageError, verify_cold_history,
 };
 
 const MAX_CACHED_SEGMENT_COUNT: usize = 32;
@@ -135,6 +137,18 @@ impl ArchiveReader {
         verify_permanent_log(&self.root, &state, &|slot| {
             Ok(self.read_block(slot)?.list_index_updates(parameters))
         })
+    }
+
+    /// Requires intact history and statement objects in the cold store, if there is one. Returns the
+    /// number of missing statement objects.
+    pub fn verify_cold_indexes(&self, genesis: &Genesis) -> Result<u64> {
+        let stored = CatalogFiles::new(self.directory.clone(), self.layout).load_catalog()?;
+        let Some((store, (catalog, bytes))) = self.cold_store.as_ref().zip(stored) else {
+            return Ok(0);
+        };
+        let state = decode_state(genesis, &bytes).with_path(self.directory.get_path())?;
+        verify_cold_history(&self.root.get_subdirectory(INDEX_DIRECTORY), store)?;
+        verify_cold_statements((&self.root, self, store), &state, catalog.last_cold_slot)
     }
 
     /// Returns `None` if the batch is damaged or missing.

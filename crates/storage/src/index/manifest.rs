@@ -207,6 +207,27 @@ impl Manifest {
     }
 }
 
+/// Returns the latest valid copy, and the index of the other one.
+pub(super) fn read_manifest_copies(
+    directory: &Directory,
+) -> Result<(Option<Manifest<Descriptor>>, usize)> {
+    let (mut copies, _) = directory.read_copies(COPY_NAMES, |_, bytes| {
+        let mut copy = decode_with_trailer::<Manifest<Descriptor>, _>(bytes)?;
+        copy.body.post_dated =
+            decode_version_5_trailer(bytes).unwrap_or_else(|| copy.body.inherit_post_dated());
+        Some(copy)
+    })?;
+    // Beside a copy of a later version, the other is damaged or belongs to an incomplete save.
+    let ranks = (copies.each_ref())
+        .map(|copy| (copy.as_ref()).map(|copy| (copy.version, copy.body.sequence)));
+    let weaker_index = usize::from(ranks[1] < ranks[0]);
+    let manifest = (copies[1 - weaker_index].take()).map(|copy| Manifest {
+        is_unchecked: has_unchecked_history(&copy, !copy.body.history.lost_ids.is_empty()),
+        ..copy.body
+    });
+    Ok((manifest, weaker_index))
+}
+
 pub(super) struct ManifestFiles {
     directory: Directory,
     /// The copy that may be stale or damaged. It is overwritten first.
@@ -219,20 +240,7 @@ pub(super) struct ManifestFiles {
 impl ManifestFiles {
     /// Also returns the latest valid copy.
     pub fn open(directory: &Directory) -> Result<(Self, Option<Manifest<Descriptor>>)> {
-        let (mut copies, _) = directory.read_copies(COPY_NAMES, |_, bytes| {
-            let mut copy = decode_with_trailer::<Manifest<Descriptor>, _>(bytes)?;
-            copy.body.post_dated =
-                decode_version_5_trailer(bytes).unwrap_or_else(|| copy.body.inherit_post_dated());
-            Some(copy)
-        })?;
-        // Beside a copy of a later version, the other is damaged or belongs to an incomplete save.
-        let ranks = (copies.each_ref())
-            .map(|copy| (copy.as_ref()).map(|copy| (copy.version, copy.body.sequence)));
-        let weaker_index = usize::from(ranks[1] < ranks[0]);
-        let manifest = (copies[1 - weaker_index].take()).map(|copy| Manifest {
-            is_unchecked: has_unchecked_history(&copy, !copy.body.history.lost_ids.is_empty()),
-            ..copy.body
-        });
+        let (manifest, weaker_index) = read_manifest_copies(directory)?;
         let mut retired_names = directory.list_files()?;
         retired_names
             .retain(|name| name.ends_with(TABLE_SUFFIX) || name.starts_with(VERSION_1_PREFIX));

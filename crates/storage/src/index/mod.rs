@@ -46,7 +46,7 @@ use context::Context;
 use delmora_types::{ChainLink, IndexUpdate, Slot, TransferKey};
 use entry::{Entry, HashKey, KeyHash};
 use history::{FilterPageCache, UploadState};
-pub use history::{HistoryAnswer, HistoryQuery};
+pub use history::{HistoryAnswer, HistoryQuery, verify_cold_history};
 use history_list::HistoryItem;
 use interval::Interval;
 pub use key_list_source::KeyListSource;

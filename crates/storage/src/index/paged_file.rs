@@ -12,6 +12,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Context;
+use crate::archive::Source;
 use crate::file_system::{File, OpenMode, ReadRequest};
 use crate::{ColdStore, Result, StorageError};
 
@@ -74,6 +75,27 @@ impl Layout {
     fn is_page_valid(&self, number: u64, page: &[u8]) -> bool {
         page.len() == PAGE_BYTES
             && page[PAYLOAD_BYTES..] == self.compute_checksum(number, &page[..PAYLOAD_BYTES])
+    }
+
+    /// Returns whether `source` has the file's length and only valid pages, and calls `visit_page` with
+    /// their payloads. It repairs nothing.
+    pub fn check_pages(&self, source: &Source, mut visit_page: impl FnMut(&[u8])) -> Result<bool> {
+        for start in (0..self.page_count).step_by(self.get_stripe_page_count() as usize) {
+            let ((numbers, parity_offset), offset) =
+                (self.get_stripe(start), self.get_offset(start));
+            let end_offset = parity_offset + self.row_page_count * PAGE_BYTES as u64;
+            let bytes = source.read_range(offset, end_offset)?;
+            if bytes.len() as u64 != end_offset - offset {
+                return Ok(false);
+            }
+            for (number, page) in numbers.zip(bytes.chunks(PAGE_BYTES)) {
+                if !self.is_page_valid(number, page) {
+                    return Ok(false);
+                }
+                visit_page(&page[..PAYLOAD_BYTES]);
+            }
+        }
+        Ok(true)
     }
 
     fn get_offset(&self, number: u64) -> u64 {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use delmora_types::{
-    ChainSnapshot, ChainState, Genesis, Hash, MemberId, Sibling, Slot, SlotSummary, StatementHead,
-    StatementTree,
+    ChainLink, ChainSnapshot, ChainState, Genesis, Hash, MemberId, Sibling, Slot, SlotSummary,
+    StatementHead, StatementTree,
 };
 
 use super::locations::SlotLocations;
@@ -116,7 +116,7 @@ fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> V
     [encode_seeded(&header, seed), content].concat()
 }
 
-/// An open file or object of this chain. Damage is reported as [`StorageError::StatementsUnavailable`].
+/// An open file or object. Damage is reported as [`StorageError::StatementsUnavailable`].
 pub(super) struct PeriodFile {
     period: Period,
     source: Source,
@@ -157,26 +157,10 @@ impl StatementIndex {
                 Source::Cold(require_intact(period, store)?, name)
             }
         };
-        let mut bytes = source.read_range(0, FIRST_READ_BYTES)?;
-        let header_bytes = require_intact(period, measure_checked(&bytes))? as u64;
-        // A damaged length must not cause a large allocation.
-        let member_count = self
-            .state
-            .lock()
-            .get_last_state()
-            .get_statements()
+        let member_count = (self.state.lock().get_last_state().get_statements())
             .get_heads()
             .len();
-        if (FIRST_READ_BYTES..FIRST_READ_BYTES + member_count as u64).contains(&header_bytes) {
-            bytes = source.read_range(0, header_bytes)?;
-        }
-        let header = require_intact(period, decode_seeded(&bytes, seed))?;
-        let file = PeriodFile {
-            period,
-            source,
-            header,
-            header_bytes,
-        };
+        let file = PeriodFile::open(period, source, seed, member_count)?;
         require_intact(period, self.is_in_chain(&file)?.then_some(file))
     }
 
@@ -223,6 +207,39 @@ impl StatementIndex {
 }
 
 impl PeriodFile {
+    /// Reads the header, and does not check the chain. `member_count` is that of the chain's last state.
+    pub fn open(period: Period, source: Source, seed: u64, member_count: usize) -> Result<Self> {
+        let mut bytes = source.read_range(0, FIRST_READ_BYTES)?;
+        let header_bytes = require_intact(period, measure_checked(&bytes))? as u64;
+        // A damaged length must not cause a large allocation.
+        if (FIRST_READ_BYTES..FIRST_READ_BYTES + member_count as u64).contains(&header_bytes) {
+            bytes = source.read_range(0, header_bytes)?;
+        }
+        Ok(Self {
+            period,
+            source,
+            header: require_intact(period, decode_seeded(&bytes, seed))?,
+            header_bytes,
+        })
+    }
+
+    /// Checks every checksum with one read, and returns the link of the state.
+    pub fn check_contents(&self) -> Result<ChainLink> {
+        let (start, snapshot) = (self.header_bytes, self.header.snapshot);
+        let content = (self.source).read_range(start, start + snapshot.get_end_offset())?;
+        let find_link = || {
+            for entry in &self.header.pages {
+                let page: Page = borsh::from_slice(&entry.page.select_bytes(0, &content)?).ok()?;
+                for runs in page.runs {
+                    runs.select_bytes(0, &content)?;
+                }
+            }
+            let bytes = snapshot.select_bytes(0, &content)?;
+            (borsh::from_slice::<ChainSnapshot>(&bytes).ok()?).find_last_link()
+        };
+        require_intact(self.period, find_link())
+    }
+
     /// Returns whether the period's last slot, which has `summary`, commits to this file's heads.
     /// It reads one page.
     fn has_heads_of(&self, summary: &SlotSummary) -> Result<bool> {

@@ -7,6 +7,7 @@ mod file;
 mod locations;
 mod maintenance;
 mod reader;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use delmora_types::{ChainState, FinalizedBlock, Slot};
 use locations::SlotLocations;
 use parking_lot::Mutex;
+pub(crate) use verification::verify_cold_statements;
 
 use crate::archive::Archive;
 use crate::{Directory, Result};
@@ -84,10 +86,7 @@ pub(crate) struct StatementIndex {
 impl StatementIndex {
     /// Does no I/O. `chain_state` follows the last slot of `archive`.
     pub fn new(root: &Directory, archive: Arc<Archive>, chain_state: Arc<ChainState>) -> Self {
-        let slots_per_period = match archive.reader.layout.slots_per_segment {
-            count if count.is_multiple_of(SLOTS_PER_PERIOD) => SLOTS_PER_PERIOD,
-            count => count,
-        };
+        let slots_per_period = get_slots_per_period(archive.reader.layout.slots_per_segment);
         // A crash loses the newest files, so the scan starts with them.
         let state = State {
             scan_slot: chain_state
@@ -175,6 +174,13 @@ impl StatementIndex {
         let (finalized, batch_offsets) = self.archive.locate_block(slot)?;
         let locations = self.add_block(&finalized, &batch_offsets);
         Ok((finalized, locations))
+    }
+}
+
+fn get_slots_per_period(slots_per_segment: u64) -> u64 {
+    match slots_per_segment.is_multiple_of(SLOTS_PER_PERIOD) {
+        true => SLOTS_PER_PERIOD,
+        false => slots_per_segment,
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use delmora_storage::{DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, MemoryFileSystem};
+use delmora_storage::{
+    ColdStore, DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, MemoryFileSystem, OpenMode,
+    verify_cold_history,
+};
 
 use crate::model::{Chain, Disks, WINDOW_MS, build_key, build_tip, get_time_ms, list_files};
 use crate::recovery::load_missing_slots;
@@ -264,5 +267,34 @@ fn query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store() {
                 .is_ok(),
             is_live
         );
+    }
+}
+
+/// KB1034.
+#[test]
+fn verification_finds_each_damaged_or_missing_history_object() {
+    let disks = Disks::new(1, true);
+    drop(disks.build_index(400));
+    let cold = disks.cold.as_ref().unwrap();
+    let (store, root) = (ColdStore::from_memory(cold, 0), cold.get_root());
+    let verify = || verify_cold_history(&disks.local.get_root(), &store);
+    let names = list_files(cold, ".history");
+    // A catalog lists 16 items.
+    assert!(names.len() > 32, "{names:?}");
+    for name in &names {
+        verify().unwrap();
+        let assert_named = || assert!(verify().unwrap_err().to_string().contains(name), "{name}");
+        let file = root.open_file(name, OpenMode::Write).unwrap();
+        let content = file.read_all().unwrap();
+        let mut damaged = content.to_vec();
+        damaged[9] ^= 1;
+        file.write_at(0, &damaged).unwrap();
+        assert_named();
+        root.remove_file(name).unwrap();
+        assert_named();
+        root.create_file(name)
+            .unwrap()
+            .write_at(0, &content)
+            .unwrap();
     }
 }

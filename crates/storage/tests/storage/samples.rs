@@ -104,6 +104,7 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig, is_index_rebuilt
     );
     assert!(archive.read_block(Slot(10)).unwrap() == fixture.blocks[9]);
     archive.verify_permanent_log(&fixture.genesis).unwrap();
+    archive.verify_cold_indexes(&fixture.genesis).unwrap();
 
     let mut ledger = open_sample(fixture, &config).unwrap();
     // A replay from slot 1 would hide an unreadable index. It would leave no table.
@@ -189,6 +190,33 @@ fn lost_version_1_segment_stops_the_migration_but_later_hides_no_older_one() {
 fn version_4_sample_opens_and_grows() {
     let (mut fixture, config) = load_sample("ledger-v4", Some(WINDOW_MS));
     check_sample(&mut fixture, config, false);
+}
+
+/// KB1034.
+#[test]
+fn verification_finds_a_damaged_or_missing_statement_object() {
+    let (fixture, config) = load_sample("ledger-v4", Some(WINDOW_MS));
+    let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
+    let verify = || archive.verify_cold_indexes(&fixture.genesis);
+    assert_eq!(verify().unwrap(), 0);
+    let path = crate::cold_store::get_object_path(&fixture, "v1-000000000001.statements");
+    let content = fs::read(&path).unwrap();
+    // Zeros pad the file to a block of the disk.
+    let length = content.iter().rposition(|byte| *byte != 0).unwrap();
+    for offset in (0..length).step_by(23) {
+        let mut damaged = content.clone();
+        damaged[offset] ^= 1;
+        for bytes in [&damaged, &content[..offset.max(1)]] {
+            fs::write(&path, bytes).unwrap();
+            let error = verify().unwrap_err().to_string();
+            assert!(
+                error.contains("v1-000000000001.statements"),
+                "{offset}: {error}"
+            );
+        }
+    }
+    fs::remove_file(&path).unwrap();
+    assert_eq!(verify().unwrap(), 1);
 }
 
 #[test]

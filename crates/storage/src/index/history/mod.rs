@@ -9,10 +9,12 @@ mod filter_cache;
 mod filter_pages;
 mod search;
 mod summary;
+mod verification;
 
 pub use delmora_types::{HistoryAnswer, HistoryQuery};
 pub(super) use filter_cache::FilterPageCache;
 pub(super) use summary::UploadState;
+pub use verification::verify_cold_history;
 
 use super::DiskIndex;
 use super::gap::Gap;
