@@ -55,7 +55,7 @@ One pass over blocks would find a deleted object as slowly as a flipped bit, so 
 of the segment's last commit, asked only afterwards whether the segment was complete, and so took the older table for damage. Its repair reads every block at the lowest priority. The eviction overtook it, and the repair then created a file with empty tables.
 No data was at risk, and the next eviction step removes such a file, but at the peak the needless repair reads 2.5 GB.
 
-With a trace, exactly the 3 failing runs of 480 began that repair, each for a segment that was incomplete before the read. The scrub now asks before it reads, and 480 of 480 runs pass. No test forces this interleaving.
+With a trace, exactly the 3 failing runs of 480 began that repair, each for a segment that was incomplete before the read. The scrub now asks before it reads, and 480 of 480 runs pass. [A test](bugs/kb566-scrub-recreates-an-evicted-segment.md) now forces this interleaving.
 
 ## Measurements
 

@@ -244,6 +244,12 @@ impl Simulation {
         self.track_verification(node);
         if task == BackgroundTask::ArchiveSync {
             self.check_damaged_archive(node)?;
+            if let Some(files) = &self.get_running_process(node).files
+                && files.ledger.is_eviction_requested()
+                && let Err(error) = files.ledger.run_step(BackgroundTask::ArchiveEvict)
+            {
+                self.trace(format_args!("v{node} fails to evict: {error}"));
+            }
             self.report_gaps(node);
         }
         if matches!(

@@ -154,6 +154,7 @@ impl Archive {
                 state.unevicted_restored_bytes += borsh::object_length(block).unwrap_or(0) as u64;
             }
             state.catalog.is_changed = true;
+            state.has_new_restored_blocks = true;
             state.status.restored_slot_count += blocks.len() as u64;
         }
         Ok(())

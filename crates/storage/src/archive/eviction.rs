@@ -31,6 +31,7 @@ impl Archive {
         let Some(store) = &self.reader.cold_store else {
             return Ok(None);
         };
+        self.state.lock().has_new_restored_blocks = false;
         let mut restored_bytes = self.state.lock().unevicted_restored_bytes;
         let (layout, sizes) = (&self.reader.layout, self.measure_local_segments()?);
         let mut local_bytes: u64 = sizes.values().sum();
@@ -87,6 +88,14 @@ impl Archive {
         limit_restored_bytes(blocked_bytes);
         store.report_conflict(conflict.clone());
         Ok(conflict.as_ref().map(ObjectConflict::to_error))
+    }
+
+    /// Returns whether the restoration has paused at `max_unevicted_bytes` since the last step began.
+    pub fn is_eviction_requested(&self, max_unevicted_bytes: u64) -> bool {
+        let state = self.state.lock();
+        self.reader.cold_store.is_some()
+            && state.has_new_restored_blocks
+            && state.unevicted_restored_bytes >= max_unevicted_bytes
     }
 
     /// Returns how long the eviction of a segment yields the disk: a third of the time in which the next

@@ -97,6 +97,8 @@ struct State {
     adopting_slot: Option<Slot>,
     /// Restored bytes that exceed the local budget, or that no eviction step has measured yet.
     unevicted_restored_bytes: u64,
+    /// Whether a block was restored since the last eviction step began.
+    has_new_restored_blocks: bool,
     /// What each scrub pass has spent beyond the budgets of its steps, by tier and depth.
     scrub_excess_costs: [[u64; 2]; 2],
     /// The bytes of the blocks committed since the last scrub step of each tier.

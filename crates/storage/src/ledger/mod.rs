@@ -207,6 +207,9 @@ impl Ledger {
         if finalized.block.get_byte_size() >= LARGE_BLOCK_BYTES {
             self.request_archive_sync();
         }
+        if self.is_eviction_requested() {
+            self.request_run(BackgroundTask::ArchiveEvict);
+        }
         Ok(finalized)
     }
 
@@ -250,6 +253,12 @@ impl Ledger {
         if self.shared.index.get_frozen_slot().is_some() {
             self.request_run(BackgroundTask::IndexMaintain);
         }
+    }
+
+    /// Returns whether the restoration of old blocks waits for [`BackgroundTask::ArchiveEvict`]. The
+    /// next append then starts that task's thread, if there is one, without its pause.
+    pub fn is_eviction_requested(&self) -> bool {
+        (self.shared.archive).is_eviction_requested(self.shared.options.max_unevicted_bytes)
     }
 
     fn request_run(&self, requested: BackgroundTask) {

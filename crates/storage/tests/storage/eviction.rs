@@ -1,5 +1,7 @@
 //! The archive with a simulated cold store: bounded local files, repair of objects, and adoption.
 
+use std::sync::{Arc, OnceLock};
+
 use std::sync::LazyLock;
 
 use delmora_storage::{
@@ -606,4 +608,64 @@ fn bad_sector_in_an_object_is_repaired_and_an_unreadable_object_stops_no_scrub()
     cold_disk.set_read_outage(None);
     machine.repair_ledger(&ledger);
     assert_eq!(count_local_segments(&machine), 2);
+}
+
+/// KB566. The two tables differ when the scrub reads them, as between the two writes of a commit. A
+/// needless repair could recreate the segment after its eviction.
+#[test]
+fn scrub_does_not_repair_a_segment_whose_last_commit_overlaps_its_read() {
+    let machine = Machine::new(MemoryFileSystem::new(1), false);
+    let (disk, path) = (machine.disk.clone(), get_segment_path(1));
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN
+        .append_through(&mut ledger, SLOTS_PER_SEGMENT - 1)
+        .unwrap();
+    ledger.sync_archive().unwrap();
+    CHAIN
+        .append_through(&mut ledger, SLOTS_PER_SEGMENT)
+        .unwrap();
+    let mut tables = read_file(&disk, &path)[..TABLE_BYTES].to_vec();
+    tables[20] ^= 1;
+    let file = disk
+        .get_root()
+        .open_file(&path, delmora_storage::OpenMode::Write)
+        .unwrap();
+    file.write_at(0, &tables).unwrap();
+
+    let (ledger, committed) = (Arc::new(ledger), Arc::new(OnceLock::new()));
+    let captured = (ledger.clone(), committed.clone(), path.clone());
+    machine.disk.interrupt_next_read(&path, move || {
+        let (ledger, committed, path) = &captured;
+        ledger.run_step(BackgroundTask::ArchiveSync).unwrap();
+        committed.set(read_file(&disk, path)).unwrap();
+    });
+    ledger.run_step(BackgroundTask::LocalScrub).unwrap();
+    assert_eq!(
+        ledger.get_reader().get_durable_slot(),
+        Slot(SLOTS_PER_SEGMENT)
+    );
+    assert!(
+        committed.get() == Some(&read_file(&machine.disk, &path)),
+        "the scrub has rewritten the segment"
+    );
+}
+
+/// KB564.
+#[test]
+fn a_paused_restoration_requests_one_eviction() {
+    let machine = Machine::new(MemoryFileSystem::new(1), true);
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.install_state(&mut ledger, 400).unwrap();
+    let (reader, mut request_count) = (ledger.get_reader(), 0);
+    for _ in 0..400 {
+        CHAIN.serve_gaps(&reader).unwrap();
+        ledger.run_step(BackgroundTask::IndexMaintain).unwrap();
+        if ledger.is_eviction_requested() {
+            request_count += 1;
+            ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+            assert!(!ledger.is_eviction_requested());
+        }
+    }
+    assert_eq!(reader.get_status().missing_slot_count, 0);
+    assert!((2..100).contains(&request_count), "{request_count}");
 }

@@ -137,6 +137,13 @@ fn a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain() -> Verdi
             == 4
     })?;
 
+    // A validator that has evicted nothing still holds the chain when its cold store fails.
+    simulation.run_until("all four have evicted a segment", 60_000, |simulation| {
+        (simulation.get_all().iter())
+            .filter_map(|validator| simulation.get_storage_status(validator))
+            .all(|status| status.last_cold_slot > Slot(0))
+    })?;
+
     // No restoration can finish while every copy of the evicted blocks is unreadable.
     simulation.start_fault(Fault::ColdStoreOutage(simulation.get_all()))?;
     simulation.run_with_fault(Fault::Crash(replaced, Crash::Kill), 100)?;
@@ -164,6 +171,23 @@ fn a_block_that_one_reachable_peer_holds_is_restored() -> Verdict {
                 .iter()
                 .filter_map(|validator| simulation.get_storage_status(validator)))
             .all(|status| status.restored_slot_count == repaired_count)
+        })?;
+    }
+    Ok(())
+}
+
+/// KB564. The restoration pauses after each piece, and so needs many evictions.
+#[test]
+fn a_paused_restoration_does_not_wait_for_the_interval_of_evictions() -> Verdict {
+    for seed in 1..=8 {
+        let mut simulation = start_network(limit_restoration(Scenario::new(seed, 4)), 40_000)?;
+        let validator = ValidatorIndex(0);
+        simulation.lose_disk(validator, DiskLoss::Wipe)?;
+        simulation.run_until("a state is installed", 20_000, |simulation| {
+            count_missing_slots(simulation, validator) > 0
+        })?;
+        simulation.run_until("the chain is restored", 20_000, |simulation| {
+            count_missing_slots(simulation, validator) == 0
         })?;
     }
     Ok(())

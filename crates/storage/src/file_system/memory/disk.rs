@@ -55,6 +55,8 @@ pub(super) struct Disk {
     pub reached_sync_sites: BTreeSet<SyncSite>,
     pub disabled_sync_site: Option<SyncSite>,
     pub read_bytes: u64,
+    /// Runs after the next read of the file with this path.
+    pub read_callback: Option<(PathBuf, Arc<dyn Fn() + Send + Sync>)>,
 }
 
 impl Disk {
@@ -72,6 +74,7 @@ impl Disk {
             reached_sync_sites: BTreeSet::new(),
             disabled_sync_site: None,
             read_bytes: 0,
+            read_callback: None,
         }
     }
 

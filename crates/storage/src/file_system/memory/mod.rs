@@ -146,6 +146,11 @@ impl MemoryFileSystem {
         self.0.lock().disabled_sync_site = site;
     }
 
+    /// Runs `callback` once, before the next read of `path` returns, as another thread could.
+    pub fn interrupt_next_read(&self, path: &str, callback: impl Fn() + Send + Sync + 'static) {
+        self.0.lock().read_callback = Some((resolve_path(path), Arc::new(callback)));
+    }
+
     fn begin_operation(&self) -> io::Result<MutexGuard<'_, Disk>> {
         let mut disk = self.0.lock();
         match &mut disk.remaining_operation_count {
@@ -242,9 +247,12 @@ impl FileHandle for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut disk = self.file_system.0.lock();
-        Ok(disk
-            .read_at(&self.path, self.number, offset as usize, length)?
-            .into())
+        let bytes = disk.read_at(&self.path, self.number, offset as usize, length)?;
+        if let Some((_, callback)) = disk.read_callback.take_if(|(path, _)| *path == self.path) {
+            drop(disk);
+            callback();
+        }
+        Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
