@@ -71,7 +71,7 @@ groups:
         expr: delmora_api_id_quota_ratio > 0.9
         labels: { severity: critical }
         annotations:
-          summary: Member {{ $labels.member }} has used 90% of its permanent ids. At 100%, its payments with such ids are refused.
+          summary: Member {{ $labels.member }} has used 90% of the permanent ids that its quota leaves for payments. At 100%, its payments with such ids are refused.
       - alert: DelmoraFrequentFallback
         expr: >-
           rate(delmora_core_events_total{event="certified_in_fast_path"}[5m])
