@@ -14,9 +14,13 @@ pub fn is_decisive(outcome: Outcome) -> bool {
     outcome.uses_id() || outcome.is_repeat()
 }
 
-/// Returns whether `outcome` ends a submission. After a refusal the same body can succeed in a new one.
+/// Returns whether `outcome` ends a submission, although the same body can succeed in a new one.
+pub fn is_refusal(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated)
+}
+
 pub(crate) fn ends_submission(outcome: Outcome) -> bool {
-    is_decisive(outcome) || matches!(outcome, Outcome::OverQuota | Outcome::Unmigrated)
+    is_decisive(outcome) || is_refusal(outcome)
 }
 
 /// Iterates over the batches of a block with their outcomes.

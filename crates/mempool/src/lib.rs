@@ -18,7 +18,7 @@ mod window;
 pub use backlog::{
     Backlog, DeferralTimes, RestoredTransfers, Seal, SealRequest, compute_share, get_valid_range_ms,
 };
-pub use body_id::{BodyId, is_decisive, iter_batch_outcomes, to_body_id};
+pub use body_id::{BodyId, is_decisive, is_refusal, iter_batch_outcomes, to_body_id};
 pub use copies::{CopyIndex, HolderId, is_repetitive};
 pub use pending::{
     Decision, PendingRun, PendingTable, Placement, Resolution, Verdict, can_be_second_use,

@@ -7,6 +7,7 @@ mod finalizer;
 mod first_start;
 mod group_commit;
 mod history;
+mod refusals;
 mod restart;
 mod undecided_filter;
 mod wal_payload;

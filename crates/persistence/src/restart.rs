@@ -152,10 +152,10 @@ mod tests {
 
     use delmora_core::Config;
     use delmora_storage::{BackgroundTask, IndexOptions, LedgerOptions};
-    use delmora_types::dealer::deal_network;
+    use delmora_types::dealer::{DealtNetwork, deal_network};
     use delmora_types::{
         Batch, Block, CertifiedBlock, CommitCertificate, GenesisVerifier, Manifest, Parameters,
-        TransferBody, ValidatorIndex, View,
+        Transfer, TransferBody, ValidatorIndex, View,
     };
 
     use super::*;
@@ -189,21 +189,10 @@ mod tests {
         };
         let network = deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 1).unwrap();
         let network = network.with_protocol_version(protocol_version).unwrap();
-        let (genesis, keys) = (&network.genesis, &network.validator_keys[0]);
-        let network_id = genesis.get_network_id();
-        let sign_transfer = |id, lifetime_ms| {
-            let body = TransferBody {
-                id: [id; 16],
-                amount_minor: 1,
-                currency: "EUR".to_owned(),
-                expires_at_ms: GENESIS_TIME_MS + lifetime_ms,
-                ..TransferBody::default()
-            };
-            (body.sign(&network_id, &network.member_keys[0].secret_key)).unwrap()
-        };
+        let (genesis, network_id) = (&network.genesis, network.genesis.get_network_id());
         // The last one outlives the index entry of the first, so a block must skip it.
         let transfers = [(1, WINDOW_MS), (2, WINDOW_MS), (1, WINDOW_MS + 1)]
-            .map(|(id, lifetime_ms)| sign_transfer(id, lifetime_ms));
+            .map(|(id, lifetime_ms)| sign_transfer(&network, id, lifetime_ms));
 
         let root = tempfile::tempdir().unwrap();
         let public_key = &genesis.get_validators()[0].public_key;
@@ -220,27 +209,8 @@ mod tests {
             Ledger::open_without_threads(&directory, genesis, options, None).unwrap()
         };
         let mut ledger = open_ledger();
-        let (mut wal, _) = recover_wal(&directory, &ledger, WalOptions::default(), drop).unwrap();
-        let entry = LogEntry {
-            retain_through: Slot(delmora_core::RETENTION_SLOTS),
-            record: Record::Submitted(Run::from_transfers(&transfers)),
-        };
-        wal.start_group(WalGroup::new(vec![entry], None, None));
-        wal.sync_records().unwrap();
-        drop(wal);
-
-        let (slot, index) = (Slot(1), ValidatorIndex(0));
-        let batch = Batch::from_transfers(&transfers[..1]).unwrap();
-        let digests = vec![batch.get_digest()];
-        let manifest = Manifest::new(slot, index, GENESIS_TIME_MS, network_id, digests).unwrap();
-        let certificate = CommitCertificate {
-            slot,
-            view: View(0),
-            block_hash: manifest.get_block_hash(),
-            signatures: network.sign_message(b"storage verifies no signature", 3),
-        };
-        let block = Block::new(manifest, vec![batch]).unwrap();
-        (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
+        log_transfers(&directory, &ledger, &transfers);
+        append_block(&network, &mut ledger, &transfers[..1]);
         if loses_index_table {
             ledger.sync_archive().unwrap();
             while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
@@ -259,9 +229,108 @@ mod tests {
             ledger.get_reader().look_up_transfers(&keys).unwrap_err();
         }
 
+        assert_eq!(
+            recover_pending_runs(&network, &directory, &ledger),
+            Run::from_transfers(&transfers[1..=expected_count])
+        );
+    }
+
+    /// KB1035. The quota permits seven payments.
+    #[test]
+    fn a_refused_transfer_is_restored_only_from_a_later_submission() {
+        let parameters = Parameters {
+            permanent_id_quota: Some(8),
+            ..Parameters::new(GENESIS_TIME_MS)
+        };
+        let network = deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 1).unwrap();
+        let (genesis, root) = (&network.genesis, tempfile::tempdir().unwrap());
+        let public_key = &genesis.get_validators()[0].public_key;
+        let directory =
+            DataDirectory::open(root.path(), &genesis.get_network_id(), public_key).unwrap();
+        let ledger =
+            Ledger::open_without_threads(&directory, genesis, LedgerOptions::default(), None);
+        let mut ledger = ledger.unwrap();
+        let transfers = Vec::from_iter((1..=10).map(|id| sign_transfer(&network, id, WINDOW_MS)));
+        let assert_pending = |ledger: &mut Ledger, indexes: &[usize]| {
+            ledger.sync_archive().unwrap();
+            let runs = recover_pending_runs(&network, &directory, ledger);
+            let ids = runs
+                .iter()
+                .flat_map(Run::iter)
+                .map(|transfer| transfer.get_key().id[0]);
+            assert_eq!(Vec::from_iter(ids.map(|id| usize::from(id) - 1)), indexes);
+        };
+        log_transfers(&directory, &ledger, &transfers);
+        append_block(&network, &mut ledger, &transfers[..9]);
+        assert_pending(&mut ledger, &[9]);
+        log_transfers(&directory, &ledger, &transfers[8..9]);
+        assert_pending(&mut ledger, &[9, 8]);
+        append_block(&network, &mut ledger, &transfers[8..9]);
+        append_block(&network, &mut ledger, &transfers[..1]);
+        assert_pending(&mut ledger, &[9]);
+    }
+
+    fn sign_transfer(network: &DealtNetwork, id: u8, lifetime_ms: u64) -> Transfer {
+        let body = TransferBody {
+            id: [id; 16],
+            amount_minor: 1,
+            currency: "EUR".to_owned(),
+            expires_at_ms: GENESIS_TIME_MS + lifetime_ms,
+            ..TransferBody::default()
+        };
+        (body.sign(
+            &network.genesis.get_network_id(),
+            &network.member_keys[0].secret_key,
+        ))
+        .unwrap()
+    }
+
+    fn log_transfers(directory: &DataDirectory, ledger: &Ledger, transfers: &[Transfer]) {
+        let (mut wal, _) = recover_wal(directory, ledger, WalOptions::default(), drop).unwrap();
+        let entry = LogEntry {
+            retain_through: ledger.get_reader().get_last_slot() + delmora_core::RETENTION_SLOTS,
+            record: Record::Submitted(Run::from_transfers(transfers)),
+        };
+        wal.start_group(WalGroup::new(vec![entry], None, None));
+        wal.sync_records().unwrap();
+    }
+
+    /// The chain must be shorter than a window.
+    fn append_block(network: &DealtNetwork, ledger: &mut Ledger, transfers: &[Transfer]) {
+        let state = ledger.get_reader().get_state();
+        let (slot, anchor) = (
+            state.get_link().slot.next(),
+            network.genesis.get_network_id(),
+        );
+        let batch = Batch::from_transfers(transfers).unwrap();
+        let digests = vec![batch.get_digest()];
+        let manifest = Manifest::new(
+            slot,
+            ValidatorIndex(0),
+            state.get_next_start_ms(),
+            anchor,
+            digests,
+        )
+        .unwrap();
+        let certificate = CommitCertificate {
+            slot,
+            view: View(0),
+            block_hash: manifest.get_block_hash(),
+            signatures: network.sign_message(b"storage verifies no signature", 3),
+        };
+        let block = Block::new(manifest, vec![batch]).unwrap();
+        (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
+    }
+
+    fn recover_pending_runs(
+        network: &DealtNetwork,
+        directory: &DataDirectory,
+        ledger: &Ledger,
+    ) -> Vec<Run> {
+        let (genesis, keys) = (&network.genesis, &network.validator_keys[0]);
         let setup = Setup {
             genesis: Arc::new(genesis.clone()),
-            index,
+            index: ValidatorIndex(0),
             signer: Arc::new(keys.clone()),
             verifier: Arc::new(GenesisVerifier::new(genesis)),
             secret_key: Arc::new(keys.get_secret_key().clone()),
@@ -277,15 +346,12 @@ mod tests {
         };
         let recovered = recover_replica(
             &setup,
-            &directory,
-            &ledger,
+            directory,
+            ledger,
             WalOptions::default(),
             now,
             |_| {},
         );
-        assert_eq!(
-            recovered.unwrap().pending_runs,
-            Run::from_transfers(&transfers[1..=expected_count])
-        );
+        recovered.unwrap().pending_runs
     }
 }

@@ -8,16 +8,19 @@ use delmora_mempool::{BodyId, Run, Selection, is_decisive, to_body_id};
 use delmora_storage::LedgerReader;
 use delmora_types::{Slot, TransferKey, TransferRef};
 
+use crate::refusals::{Refusals, is_refusable};
+
 /// The memory of the runs that are looked up together, so that the index reads each page once for
 /// all of them. At the peak the WAL holds several hundred thousand transfers that are decided.
 const LOOKUP_GROUP_BYTES: usize = 128 << 20;
 /// About 70 full blocks, whose ids take 70 MB until the WAL is read.
 const MAX_DECIDED_BODY_COUNT: usize = 3_000_000;
 
-/// Drops a transfer only if the index or a block of the archive shows that it is decided.
+/// Drops a transfer only if the index or a block of the archive shows that it is decided or refused.
 pub(crate) struct UndecidedFilter {
     reader: LedgerReader,
-    unchecked: Vec<Run>,
+    /// Each with the last slot that was finalized when it was logged.
+    unchecked: Vec<(Run, Slot)>,
     unchecked_bytes: usize,
     /// The keys of their transfers.
     keys: Vec<TransferKey>,
@@ -25,12 +28,14 @@ pub(crate) struct UndecidedFilter {
     logged_slot: Slot,
     /// The bodies that later blocks decided. They are read when a lookup in the index first fails.
     decided_bodies: Option<HashSet<BodyId>>,
+    refusals: Refusals,
 }
 
 impl UndecidedFilter {
     pub fn new(reader: LedgerReader) -> Self {
         Self {
             logged_slot: reader.get_last_slot(),
+            refusals: Refusals::new(reader.clone()),
             reader,
             unchecked: Vec::new(),
             unchecked_bytes: 0,
@@ -41,10 +46,11 @@ impl UndecidedFilter {
 
     /// Adds the `runs` of the next record.
     pub fn add_runs(&mut self, runs: Vec<Run>, retain_through: Slot) {
-        self.logged_slot = (self.logged_slot).min(retain_through.saturating_sub(RETENTION_SLOTS));
+        let logged_slot = retain_through.saturating_sub(RETENTION_SLOTS);
+        self.logged_slot = self.logged_slot.min(logged_slot);
         (self.keys).extend(runs.iter().flat_map(Run::iter).map(TransferRef::get_key));
         self.unchecked_bytes += runs.iter().map(Run::get_pending_size).sum::<usize>();
-        self.unchecked.extend(runs);
+        (self.unchecked).extend(runs.into_iter().map(|run| (run, logged_slot)));
     }
 
     pub fn is_group_full(&self) -> bool {
@@ -58,7 +64,7 @@ impl UndecidedFilter {
         self.unchecked_bytes = 0;
         let mut entries =
             (self.reader.look_up_transfers(&mem::take(&mut self.keys))).map(Vec::into_iter);
-        for run in mem::take(&mut self.unchecked) {
+        for (run, logged_slot) in mem::take(&mut self.unchecked) {
             let undecided = run.select_all().filter(|index| match &mut entries {
                 Ok(entries) => entries.next().flatten().is_none_or(|entry| {
                     Some(entry.retain_until_ms) < state.find_end_ms(&run.get_transfer(index).into())
@@ -67,7 +73,11 @@ impl UndecidedFilter {
                     .get_or_insert_with(|| read_decided_bodies(&self.reader, self.logged_slot))
                     .contains(&to_body_id(&run.get_body_hashes()[index])),
             });
-            restore(&run, undecided);
+            let unrefused = undecided.filter(|index| {
+                !is_refusable(&state, run.get_transfer(index))
+                    || !(self.refusals).is_refused_after(&run.get_body_hashes()[index], logged_slot)
+            });
+            restore(&run, unrefused);
         }
     }
 }
