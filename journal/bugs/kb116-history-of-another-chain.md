@@ -25,3 +25,10 @@ Answering `indeterminate` until every adopted entry is compared was rejected: ea
 - **Tests.** `the_scrub_replaces_adopted_history_of_a_fork`, and `the_scrub_keeps_adopted_history_of_its_own_chain` with 2,000 samples. `adopted_history_of_a_fork_gives_no_wrong_answer_before_the_scrub` is expected to fail.
 - **Cost.** Up to one block read every 10 s on a validator with adopted history.
 - **What remains.** The expected time to the discovery is 10 s divided by the fork's share of the history's pages. A fork without transfers of its own has no entry to find.
+
+### The newest table first
+
+A random page finds a fork of an hour in a year of history after about a day. But a fork differs in its last slots, so after a start or an adoption the first step also checks a page of each earlier index's newest table.
+`the_first_check_finds_a_fork_in_the_last_slots_of_adopted_history` fails without that. The cost is one read of every catalog after a start.
+
+Lookups in the 10 s before that step can still be wrong, and so can absences after a fork without transfers. Refusing lookups until the step would make every validator with history answer `indeterminate` after each start, and for as long as its cold store or that block is unavailable.

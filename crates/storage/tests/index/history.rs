@@ -110,20 +110,20 @@ fn empty_disk_adopts_the_history_in_its_cold_store() {
     chain.wait_until_complete(&disks.open_index());
 }
 
-/// Returns a chain, and its index with the history of a fork that left it after slot 100. All chains of
+/// Returns a chain, and its index with the history of a fork that left it after `common_count` slots. All chains of
 /// the model have the same links, so the adoption is unchecked, as in a release before 0.4.0.
-fn adopt_history_of_a_fork() -> (Chain, DiskIndex) {
-    let mut disks = Disks::new(1, true);
+fn adopt_history_of_a_fork(seed: u64, common_count: u64) -> (Chain, DiskIndex) {
+    let mut disks = Disks::new(seed, true);
     drop(disks.build_index(400));
     let mut chain = Chain {
         last_permanent_slot: 10,
         ..Chain::default()
     };
-    chain.push_mixed_slots(100);
-    for slot in 100..430 {
+    chain.push_mixed_slots(common_count);
+    for slot in common_count..430 {
         chain.push_slot((0..5).map(|number| build_key(1, (1 << 32) + slot * 5 + number, None)));
     }
-    disks.local = MemoryFileSystem::new(2);
+    disks.local = MemoryFileSystem::new(seed + 1);
     let index = disks.open_index();
     index.skip_to(build_tip(chain.get_last_slot()));
     index.run_history_step(&chain).unwrap();
@@ -131,12 +131,36 @@ fn adopt_history_of_a_fork() -> (Chain, DiskIndex) {
     (chain, index)
 }
 
+fn is_paid_id_absent(chain: &Chain, index: &DiskIndex, slot_index: usize) -> bool {
+    let query = HistoryQuery {
+        key: chain.key_lists[slot_index][0].key,
+        deadline_ms: Some(get_time_ms(slot_index as u64 + 1)),
+    };
+    let answers = index.look_up_history(&[query], index.get_tip().link.slot);
+    answers.unwrap() == [HistoryAnswer::Absent]
+}
+
 /// KB116.
 #[test]
 fn the_scrub_replaces_adopted_history_of_a_fork() {
-    let (chain, index) = adopt_history_of_a_fork();
+    let (chain, index) = adopt_history_of_a_fork(1, 100);
     (0..10).for_each(|_| index.check_adopted_history(&chain).unwrap());
     chain.wait_until_complete(&index);
+}
+
+/// KB116. The fork has about a tenth of the history.
+#[test]
+fn the_first_check_finds_a_fork_in_the_last_slots_of_adopted_history() {
+    let mut wrong_count = 0;
+    for seed in 1..=10 {
+        let (chain, index) = adopt_history_of_a_fork(seed, 290);
+        // The slot at which the adopted history ends depends on the seed.
+        wrong_count += u32::from(is_paid_id_absent(&chain, &index, 295));
+        index.check_adopted_history(&chain).unwrap();
+        assert!(!is_paid_id_absent(&chain, &index, 295), "seed {seed}");
+        chain.wait_until_complete(&index);
+    }
+    assert!(wrong_count >= 5, "wrong_count is {wrong_count}");
 }
 
 #[test]
@@ -158,15 +182,9 @@ fn the_scrub_keeps_adopted_history_of_its_own_chain() {
 #[test]
 #[should_panic = "a paid id is absent"]
 fn adopted_history_of_a_fork_gives_no_wrong_answer_before_the_scrub() {
-    let (chain, index) = adopt_history_of_a_fork();
-    let query = HistoryQuery {
-        key: chain.key_lists[150][0].key,
-        deadline_ms: Some(get_time_ms(151)),
-    };
-    let answers = index.look_up_history(&[query], index.get_tip().link.slot);
-    assert_ne!(
-        answers.unwrap(),
-        [HistoryAnswer::Absent],
+    let (chain, index) = adopt_history_of_a_fork(1, 100);
+    assert!(
+        !is_paid_id_absent(&chain, &index, 150),
         "a paid id is absent"
     );
 }

@@ -45,7 +45,9 @@ impl DiskIndex {
             let adoption_result = self.adopt_history(summary, source);
             self.upload_history(store, summary)?;
             self.replace_damaged_object(store)?;
-            adoption_result?;
+            if adoption_result? {
+                state.unchecked_tables = None;
+            }
         }
         state.step_count += 1;
         match state.step_count.is_multiple_of(SCRUB_STEP_INTERVAL) {
@@ -56,7 +58,8 @@ impl DiskIndex {
 
     /// Takes the history that skipped slots lack from `summary`, as far as that is complete.
     /// Until `source` shows that `summary` is of this chain, the gaps stay and are filled from blocks.
-    fn adopt_history(&self, summary: &Summary, source: &dyn KeyListSource) -> Result<()> {
+    /// Returns whether it has taken any.
+    fn adopt_history(&self, summary: &Summary, source: &dyn KeyListSource) -> Result<bool> {
         // The gap of a lost file starts later, and `summary` may list that very file.
         let is_covered = |manifest: &Manifest, gap: &Gap| {
             gap.retention.first == 0
@@ -68,7 +71,7 @@ impl DiskIndex {
         if !manifest.gaps.iter().any(|gap| is_covered(&manifest, gap))
             || !summary.is_in_chain(&manifest, source)?
         {
-            return Ok(());
+            return Ok(false);
         }
         self.lock_maintenance().change_manifest(|manifest| {
             let (covered, others): (Vec<Gap>, _) = manifest
@@ -97,7 +100,7 @@ impl DiskIndex {
             complete_below_ms,
             "adopted the transfer history in the cold store"
         );
-        Ok(())
+        Ok(true)
     }
 
     /// Moves the local history files to `store`, and then updates `summary` there.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::ChainLink;
 
-use super::History;
+use super::{History, HistoryItem};
 use crate::index::KeyListSource;
 use crate::index::gap::Gap;
 use crate::index::interval::Interval;
@@ -70,4 +70,6 @@ pub(in crate::index) struct UploadState {
     /// The stored summary, once it has been read.
     pub(super) summary: Option<Summary>,
     pub(super) step_count: u64,
+    /// The newest adopted tables that no block has been compared with, or `None` until they are listed.
+    pub(super) unchecked_tables: Option<Vec<HistoryItem>>,
 }
