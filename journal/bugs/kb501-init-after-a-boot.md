@@ -18,3 +18,10 @@ Known from the runbook's warning. A model tester showed it: three of four valida
 - **Tests.** `init_refuses_a_key_that_has_signed_before_a_boot` and `a_quorum_that_is_initialized_over_an_hour_after_the_genesis_time_waits_for_the_others`.
   `a_quorum_that_is_initialized_again_in_the_first_hour_signs_nothing` is expected to fail. Three tests that fork a chain by this bug now delete the file first.
 - **Cost.** A first start over an hour late, with a validator missing, needs `resume`.
+
+## The marker under systemd
+
+The shipped unit makes the key's directory read-only, so the documented deployment never had `KEY_FILE.signed`, and said so only at the debug level. The unit now creates the empty file and makes it alone writable, and a failed write is a warning.
+`the_unit_lets_the_validator_mark_the_key_of_the_example_config` and `an_empty_marker_refuses_nothing_and_is_written_in_place` cover both halves. The unit passes `systemd-analyze verify`, and was not run under systemd.
+
+No further rule can help. If the marker, the runtime record and the cold store are all absent, each host has exactly the files of its first start, and in the first hour also a clock of that time. A first start must sign once a quorum runs.

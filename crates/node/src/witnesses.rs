@@ -47,12 +47,12 @@ impl KeyMarker {
         (fs::read(&self.path).ok()? == self.content.as_bytes()).then_some(&self.path)
     }
 
-    /// The directory of a key is often read-only.
+    /// It writes in place: the systemd unit provides an empty file in a read-only directory.
     fn write_file(&self) {
         if self.find_file().is_none()
             && let Err(error) = fs::write(&self.path, &self.content)
         {
-            tracing::debug!(path = %self.path.display(), %error, "cannot mark the key as used");
+            tracing::warn!(path = %self.path.display(), %error, "cannot mark the key as used, so `delmora init` would accept it after a lost disk");
         }
     }
 }

@@ -127,3 +127,19 @@ async fn alert_rules_and_dashboard_use_exported_metrics() {
         }
     }
 }
+
+/// KB501.
+#[test]
+fn the_unit_lets_the_validator_mark_the_key_of_the_example_config() {
+    let deploy_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy");
+    let config = Config::load(&deploy_directory.join("validator.toml")).unwrap();
+    let unit = fs::read_to_string(deploy_directory.join("delmora-validator.service")).unwrap();
+    for prefix in [
+        "ExecStartPre=-+/bin/touch ",
+        "ExecStartPre=-+/bin/chown delmora ",
+        "ReadWritePaths=-",
+    ] {
+        let line = format!("\n{prefix}{}.signed\n", config.key_file.display());
+        assert!(unit.contains(&line), "the unit lacks {line:?}");
+    }
+}

@@ -248,6 +248,19 @@ async fn init_refuses_a_key_that_has_signed_before_a_boot() {
     assert!(error.to_string().contains("has signed"), "{error}");
 }
 
+/// KB501. The systemd unit mounts this very file as writable, so no other may replace it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_empty_marker_refuses_nothing_and_is_written_in_place() {
+    let mut cluster = Cluster::new();
+    let path = cluster.configs[0].key_file.with_added_extension("signed");
+    fs::write(&path, "").unwrap();
+    let original = fs::File::open(path).unwrap();
+    start_and_pay(&mut cluster).await;
+    cluster.stop_validators(0..VALIDATOR_COUNT);
+    let content = std::io::read_to_string(original).unwrap();
+    assert!(content.contains("has signed"), "{content:?}");
+}
+
 /// Runs `init` without any record of a signature on validators 0 to 2, and starts them. Returns
 /// whether validator 0 then asks for `resume`, rather than becoming ready.
 async fn initialize_quorum_again(cluster: &mut Cluster) -> bool {
