@@ -20,7 +20,11 @@ Under the tester's load, validators take 572 to 661 MiB, after a catch-up too. T
 Taking the states' allowance from the clients' budget would leave the clients nothing. `budgets_for_20_000_members_with_settlement_add_up_to_less_than_one_gibibyte` is expected to fail.
 The row is an allowance at usual amounts, computed at the start. Each archive commit still writes the whole state.
 
-**The remainder, by calculation only.** At 20,000 members the allowance is 703 MiB, and the other budgets leave 5. Nothing below was built, since even all of it misses the target:
+**Copies of the encoded state.** The archive kept one, and each commit made three more. It now keeps a snapshot, which shares its totals, and encodes it once into the buffer that it writes. A statement file is no longer copied either.
+A commit's peak is 1.16 times the encoding, where it was 3.0 times beside the kept one, which at 20,000 members saves about 190 MB (calculated). Test: `a_commit_holds_one_encoding_of_the_state`.
+The logged allowance stays at eight copies, because those were never counted: it has one for the archive.
+
+**The remainder, by calculation only.** At 20,000 members the allowance is 703 MiB, and the other budgets leave 5. Nothing below was built, since even all of it misses the target, and the last row only lowers a limit:
 
 | Cut | Logged sum, MiB | What it needs |
 |---|---|---|

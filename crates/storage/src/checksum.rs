@@ -3,6 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// The checksum and the length.
+pub(crate) const PREFIX_BYTES: usize = 12;
+
 /// Returns the XXH3 checksum (u64), the length (u32) and the borsh encoding of `value`.
 pub(crate) fn encode_checked(value: &impl BorshSerialize) -> Vec<u8> {
     encode_seeded(value, 0)
@@ -10,14 +13,18 @@ pub(crate) fn encode_checked(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Like [`encode_checked`]. The checksum is valid only for a reader with the same `seed`.
 pub(crate) fn encode_seeded(value: &impl BorshSerialize, seed: u64) -> Vec<u8> {
-    let encoding = borsh::to_vec(value).expect("sequence lengths fit in u32");
-    let (checksum, length) = (xxh3_64_with_seed(&encoding, seed), encoding.len() as u32);
-    [
-        &checksum.to_be_bytes()[..],
-        &length.to_be_bytes(),
-        &encoding,
-    ]
-    .concat()
+    let mut bytes = vec![0; PREFIX_BYTES];
+    (value.serialize(&mut bytes)).expect("sequence lengths fit in u32");
+    write_prefix(&mut bytes, seed);
+    bytes
+}
+
+/// Completes a result of [`encode_seeded`] whose encoding follows [`PREFIX_BYTES`] of any value.
+pub(crate) fn write_prefix(bytes: &mut [u8], seed: u64) {
+    let (prefix, encoding) = bytes.split_at_mut(PREFIX_BYTES);
+    let (checksum, length) = prefix.split_at_mut(size_of::<u64>());
+    checksum.copy_from_slice(&xxh3_64_with_seed(encoding, seed).to_be_bytes());
+    length.copy_from_slice(&(encoding.len() as u32).to_be_bytes());
 }
 
 /// Inverse of [`encode_checked`]. `bytes` may end with padding.
@@ -38,6 +45,6 @@ pub(crate) fn decode_seeded<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Opt
 
 /// Returns the size that the value at the start of `bytes` states, with its checksum and length.
 pub(crate) fn measure_checked(bytes: &[u8]) -> Option<usize> {
-    let prefix = bytes.first_chunk::<12>()?;
+    let prefix = bytes.first_chunk::<PREFIX_BYTES>()?;
     Some(prefix.len() + u32::from_be_bytes(*prefix.last_chunk()?) as usize)
 }

@@ -4,13 +4,13 @@
 //! the damage of one loses nothing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{ChainLink, ChainState, Genesis, Slot};
+use delmora_types::{ChainLink, ChainSnapshot, ChainState, Genesis, Slot};
 
 use super::gaps::Gaps;
 use super::layout::Layout;
 use super::version_1_chain::read_version_1_ends;
 use super::writable_directory::WritableDirectory;
-use crate::checksum::{decode_seeded, encode_seeded};
+use crate::checksum::{PREFIX_BYTES, decode_seeded, write_prefix};
 use crate::{Directory, Result};
 
 const FILE_NAMES: [&str; 2] = ["v2-0.catalog", "v2-1.catalog"];
@@ -64,6 +64,8 @@ pub(super) struct CatalogFiles {
     next_index: usize,
     /// The files in which the last load met a bad sector.
     unreadable_names: Vec<&'static str>,
+    /// The size of the last saved file, which sizes the next buffer.
+    saved_bytes: usize,
 }
 
 impl CatalogFiles {
@@ -74,6 +76,7 @@ impl CatalogFiles {
             generation: 0,
             next_index: 0,
             unreadable_names: Vec::new(),
+            saved_bytes: 0,
         }
     }
 
@@ -110,14 +113,25 @@ impl CatalogFiles {
             .sync_data()
     }
 
-    /// Durably stores `catalog` and the encoded chain `state` in both files.
-    pub fn save_catalog(&mut self, catalog: &Catalog, state: &[u8]) -> Result<()> {
+    /// Durably stores `catalog` and `state` in both files. A state can take 100 MB, so it is encoded
+    /// once, into the buffer that is written.
+    pub fn save_catalog(&mut self, catalog: &Catalog, state: &ChainSnapshot) -> Result<()> {
         self.generation += 1;
+        let mut bytes = Vec::with_capacity(self.saved_bytes + self.saved_bytes / 16);
+        bytes.resize(PREFIX_BYTES, 0);
+        // The state is stored as a `Vec<u8>`, whose length precedes it.
+        let head = (self.generation, catalog, 0u32);
+        head.serialize(&mut bytes).expect("a catalog is encodable");
+        let start = bytes.len();
+        (state.serialize(&mut bytes)).expect("sequence lengths fit in u32");
+        let length = ((bytes.len() - start) as u32).to_le_bytes();
+        bytes[start - length.len()..start].copy_from_slice(&length);
+        self.saved_bytes = bytes.len();
         for _ in FILE_NAMES {
             let name = FILE_NAMES[self.next_index];
             let file = self.directory.open_file(name)?;
-            let content = (self.generation, catalog, state);
-            file.write_at(0, &encode_seeded(&content, self.layout.compute_seed(name)))?;
+            write_prefix(&mut bytes, self.layout.compute_seed(name));
+            file.write_at(0, &bytes)?;
             file.sync_data()?;
             self.next_index = 1 - self.next_index;
         }

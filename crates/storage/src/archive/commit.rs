@@ -1,14 +1,10 @@
 //! Extends the archive at its end, and fills its gaps.
 
-use delmora_types::{ChainState, FinalizedBlock, Hash, Slot};
+use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock, Hash, Slot};
 
 use super::gaps::SlotRange;
 use super::{Archive, BatchOffsets, Files};
 use crate::{Result, StorageError};
-
-pub(super) fn encode_state(state: &ChainState) -> Vec<u8> {
-    borsh::to_vec(&state.to_snapshot()).expect("sequence lengths fit in u32")
-}
 
 impl Archive {
     /// Atomically and durably adds the consecutive `blocks`, and `state`, which follows the last of
@@ -41,7 +37,7 @@ impl Archive {
             );
         }
         let parent_slot = first.link.slot.saturating_sub(1);
-        let chain_state = encode_state(state);
+        let chain_state = state.to_snapshot();
         self.update_catalog(&mut files.catalog, &chain_state, |catalog| {
             catalog.last_slot = last.link.slot;
             if old_last_slot < parent_slot {
@@ -71,7 +67,7 @@ impl Archive {
 
     /// Durably replaces the state after the last slot.
     pub fn replace_state(&self, state: &ChainState) -> Result<()> {
-        let (mut files, chain_state) = (self.files.lock(), encode_state(state));
+        let (mut files, chain_state) = (self.files.lock(), state.to_snapshot());
         self.update_catalog(&mut files.catalog, &chain_state, |_| {})?;
         files.chain_state = chain_state;
         Ok(())
@@ -89,7 +85,7 @@ impl Archive {
     fn update_catalog(
         &self,
         files: &mut super::CatalogFiles,
-        chain_state: &[u8],
+        chain_state: &ChainSnapshot,
         change_catalog: impl Fn(&mut super::Catalog),
     ) -> Result<()> {
         let mut catalog = {

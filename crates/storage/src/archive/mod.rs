@@ -34,7 +34,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
 use delmora_types::{
-    BodyHashes, CoinPublicKey, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey,
+    BodyHashes, ChainSnapshot, CoinPublicKey, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey,
 };
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
@@ -75,8 +75,8 @@ struct FailedRead {
 struct Files {
     segments: SegmentWriter,
     catalog: CatalogFiles,
-    /// The encoded chain state after the catalog's last slot.
-    chain_state: Vec<u8>,
+    /// The chain state after the catalog's last slot. It shares its totals with the later states.
+    chain_state: ChainSnapshot,
 }
 
 /// Never held during I/O.

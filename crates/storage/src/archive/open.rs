@@ -5,7 +5,6 @@ use parking_lot::Mutex;
 
 use super::catalog::decode_state;
 use super::catalog::{Catalog, CatalogFiles};
-use super::commit::encode_state;
 use super::layout::Layout;
 use super::writer::SegmentWriter;
 use super::{ARCHIVE_DIRECTORY, Archive, ArchiveReader, Files, State};
@@ -44,7 +43,7 @@ impl Archive {
                 let (catalog, chain_state) =
                     build_catalog(&directory, &layout, genesis, identity.version)?;
                 catalog_files.keep_unreadable_files()?;
-                catalog_files.save_catalog(&catalog, &encode_state(&chain_state))?;
+                catalog_files.save_catalog(&catalog, &chain_state.to_snapshot())?;
                 (catalog, chain_state)
             }
         };
@@ -63,7 +62,7 @@ impl Archive {
             files: Mutex::new(Files {
                 segments: SegmentWriter::new(directory, reader.layout),
                 catalog: catalog_files,
-                chain_state: encode_state(&chain_state),
+                chain_state: chain_state.to_snapshot(),
             }),
             staging: Default::default(),
             state: Mutex::new(State {

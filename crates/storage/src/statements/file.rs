@@ -113,7 +113,8 @@ fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> V
             .collect(),
         snapshot: Extent::append_value(&mut content, &snapshot),
     };
-    [encode_seeded(&header, seed), content].concat()
+    content.splice(..0, encode_seeded(&header, seed));
+    content
 }
 
 /// An open file or object. Damage is reported as [`StorageError::StatementsUnavailable`].

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use delmora_persistence::BlockStore;
 use delmora_storage::{ArchiveReader, StorageError};
-use delmora_types::{Outcome, Slot};
+use delmora_types::dealer::deal_network;
+use delmora_types::settlement::{CycleSchedule, InitialCap, InitialSettlement};
+use delmora_types::{Outcome, Parameters, SecretKey, Slot};
 
 use crate::chain::{GENESIS_TIME_MS, build_block};
 use crate::fixture::{Fixture, wait_until};
@@ -182,4 +184,37 @@ fn failed_sync_loses_nothing_and_can_be_retried() {
     assert_eq!(reader.get_sync_error(), None);
     drop((ledger, reader));
     fixture.check_reader(&fixture.open_manual_ledger().get_reader());
+}
+
+/// KB695. With the totals of 20,000 members, one encoding of the state takes 65 MB.
+#[test]
+fn a_commit_holds_one_encoding_of_the_state() {
+    let caps = (b'A'..=b'P').map(|letter| InitialCap {
+        currency: format!("XX{}", letter as char).parse().unwrap(),
+        cap_minor: 1,
+    });
+    let agent_key = SecretKey::from_seed([7; 32]).get_public_key();
+    let mut settlement = InitialSettlement::new(agent_key, caps.collect());
+    settlement.terms.schedule = Some(CycleSchedule {
+        interval_ms: 1_000,
+        offset_ms: 0,
+    });
+    let parameters = Parameters {
+        settlement: Some(settlement.into()),
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    let network = deal_network(1, parameters, &[("region", "host:1"); 4], 2_000).unwrap();
+    let mut fixture = Fixture::from_genesis(network.genesis);
+    let mut ledger = fixture.open_manual_ledger();
+    // 16 cycles close.
+    fixture.extend_ledger(&mut ledger, 80, 0);
+    fixture.generate_blocks(1, 0);
+    fixture.append_missing_blocks(&mut ledger);
+    let snapshot = ledger.get_reader().get_state().to_snapshot();
+    let state_bytes = borsh::object_length(&snapshot).unwrap() as u64;
+    let allocations = allocation_counter::measure(|| _ = ledger.sync_archive().unwrap());
+    assert!(
+        allocations.bytes_max < state_bytes * 5 / 4,
+        "{allocations:?} for a state of {state_bytes} bytes"
+    );
 }
