@@ -79,3 +79,6 @@ The bug would also stay, for steps of up to five minutes.
 The cold store, which exposes snapshots ([KB31](kb31-fork-by-an-ended-set.md)), is no witness of the time: a directory has the host's clock, and the time of its last watermark is the outage's start in both runs.
 
 `a_common_reboot_into_clocks_that_stay_half_an_hour_ahead_never_reaches_the_chain` is expected to fail.
+
+A bucket's `Date` header would be a witness, and was not built. It is optional and can be down at the boot, so the rule would have to sign without it, as for the watermark. If it is wrong, it turns every power loss into a halt that needs `f + 1` operators.
+Banks' deadlines are no witness either: a member can sign any. Without an outside input, the two runs of [the proof above](#why-no-rule-closes-the-rest) with an hour in place of four days have equal inputs, and the first must recover unaided.

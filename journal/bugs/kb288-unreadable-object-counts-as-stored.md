@@ -32,3 +32,8 @@ No rule closes the rest: a copy can become unreadable just after any read. A dis
 
 - **Tests.** `no_tier_counts_as_stored_after_a_start_until_its_scrub_has_read_from_it` and `the_oldest_object_stops_counting_in_the_step_after_it_becomes_unreadable`. `any_object_stops_counting_in_the_step_after_it_becomes_unreadable` is expected to fail.
 - **Cost.** One more table read a second in each tier, and a restarted validator counts in the history margin about a second later.
+
+### Why the rest stays
+
+Let a step read `k` of `N` objects. Any other object can become unreadable just before it, and the step's inputs are then those of a healthy store. So the expected failure needs `k = N`: 1,350 requests a second for each day of the chain.
+A listing of the bucket, 1,000 objects a request, was considered and not built. It shows a lost or archived object, but no denied permission, lost encryption key or bad sector, and both testers' cases of age rules are already found in one step.
