@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::path::Path;
 
-use delmora_types::{Batch, FinalizedBlock, Genesis, Hash, Slot};
+use delmora_types::{Batch, ChainState, FinalizedBlock, Genesis, Hash, Slot};
 use parking_lot::Mutex;
 
 use super::catalog::{Catalog, CatalogFiles, decode_state};
@@ -15,10 +15,8 @@ use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
 use crate::error::WithPath;
 use crate::permanent_log::verify_permanent_log;
-use crate::statements::verify_cold_statements;
 use crate::{
-    ColdStore, ColdStoreConfig, Directory, DiskFileSystem, INDEX_DIRECTORY, OpenMode, Result,
-    StorageError, verify_cold_history,
+    ColdStore, ColdStoreConfig, Directory, DiskFileSystem, OpenMode, Result, StorageError,
 };
 
 const MAX_CACHED_SEGMENT_COUNT: usize = 32;
@@ -26,7 +24,7 @@ const MAX_CACHED_SEGMENT_COUNT: usize = 32;
 /// Read-only access to the durable blocks of a data directory. It takes no lock and writes
 /// nothing there, so it also works while the validator runs.
 pub struct ArchiveReader {
-    root: Directory,
+    pub(crate) root: Directory,
     pub(super) directory: Directory,
     pub(crate) layout: Layout,
     pub(crate) cold_store: Option<ColdStore>,
@@ -128,27 +126,23 @@ impl ArchiveReader {
     /// Requires that the files of the permanent log are intact, have no gap and belong to the archived
     /// chain. It passes without any file, as in a copy of the archive alone.
     pub fn verify_permanent_log(&self, genesis: &Genesis) -> Result<()> {
-        let stored = CatalogFiles::new(self.directory.clone(), self.layout).load_catalog()?;
-        let Some((_, bytes)) = stored else {
+        let Some((state, _)) = self.load_state(genesis)? else {
             return Ok(());
         };
-        let state = decode_state(genesis, &bytes).with_path(self.directory.get_path())?;
         let parameters = state.get_configuration().get_parameters();
         verify_permanent_log(&self.root, &state, &|slot| {
             Ok(self.read_block(slot)?.list_index_updates(parameters))
         })
     }
 
-    /// Requires intact history and statement objects in the cold store, if there is one. Returns the
-    /// number of missing statement objects.
-    pub fn verify_cold_indexes(&self, genesis: &Genesis) -> Result<u64> {
+    /// Returns the catalog's chain state and last cold slot, or `None` without a catalog.
+    pub(crate) fn load_state(&self, genesis: &Genesis) -> Result<Option<(ChainState, Slot)>> {
         let stored = CatalogFiles::new(self.directory.clone(), self.layout).load_catalog()?;
-        let Some((store, (catalog, bytes))) = self.cold_store.as_ref().zip(stored) else {
-            return Ok(0);
+        let Some((catalog, bytes)) = stored else {
+            return Ok(None);
         };
         let state = decode_state(genesis, &bytes).with_path(self.directory.get_path())?;
-        verify_cold_history(&self.root.get_subdirectory(INDEX_DIRECTORY), store)?;
-        verify_cold_statements((&self.root, self, store), &state, catalog.last_cold_slot)
+        Ok(Some((state, catalog.last_cold_slot)))
     }
 
     /// Returns `None` if the batch is damaged or missing.

@@ -2,6 +2,7 @@
 
 mod assertions;
 mod background;
+mod cold_verification;
 mod configuration_proofs;
 mod index;
 mod options;

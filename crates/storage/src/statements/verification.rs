@@ -5,17 +5,18 @@ use delmora_types::{ChainState, Slot};
 use super::file::{PeriodFile, format_name};
 use super::{Period, STATEMENTS_DIRECTORY, get_last_version_1_slot, get_slots_per_period};
 use crate::archive::Source;
-use crate::{ArchiveReader, ColdStore, Directory, OpenMode, Result, StorageError};
+use crate::{ArchiveReader, ColdStore, OpenMode, Result, StorageError};
 
 /// Requires that each object of a period through `last_cold_slot` is intact and of the archived chain,
-/// whose last state is `state`. Returns the number of those periods that have neither a file in `root`
+/// whose last state is `state`. Returns the number of those periods that have neither a local file
 /// nor an object, which is no damage while a validator rebuilds them after a state sync.
 pub(crate) fn verify_cold_statements(
-    (root, reader, store): (&Directory, &ArchiveReader, &ColdStore),
+    reader: &ArchiveReader,
+    store: &ColdStore,
     state: &ChainState,
     last_cold_slot: Slot,
 ) -> Result<u64> {
-    let directory = root.get_subdirectory(STATEMENTS_DIRECTORY);
+    let directory = reader.root.get_subdirectory(STATEMENTS_DIRECTORY);
     let slot_count = get_slots_per_period(reader.layout.slots_per_segment);
     let member_count = state.get_statements().get_heads().len();
     let mut missing_count = 0;
