@@ -17,6 +17,10 @@ use crate::body_id::{BodyId, is_decisive, to_body_id};
 /// older decided ones are skipped, and all are if only a fetched or synced batch suggests copies.
 const MAX_CATCH_UP_BATCHES: usize = 128;
 
+/// A member with more parts is *crowded*: all of them count as overlapping, so that no query scans them. Otherwise
+/// a flood of tiny batches would take quadratic time.
+const MAX_SCANNED_PARTS: usize = 4096;
+
 /// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.
 pub fn is_repetitive(batch: &Batch, repeat_count: usize) -> bool {
     repeat_count * 8 > batch.get_transfer_count()
@@ -84,11 +88,17 @@ struct Member {
     origin_counts: SmallVec<[(Origin, u32); 2]>,
     /// Oldest first. It can list removed batches.
     parts: SmallVec<[Part; 2]>,
+    /// This many of the oldest parts are indexed or removed.
+    indexed_prefix_length: usize,
     /// The batches that have an indexed part.
     indexed_count: u32,
 }
 
 impl Member {
+    fn is_crowded(&self) -> bool {
+        self.parts.len() > MAX_SCANNED_PARTS
+    }
+
     /// Iterates over the parts that overlap `ids` and that `is_selected`, newest first.
     fn iter_overlaps(
         &self,
@@ -104,7 +114,10 @@ impl Member {
     /// Returns whether few parts that overlap `ids` wait to be indexed.
     fn is_small(&self, holders: &Holders, ids: IdRange) -> bool {
         let mut unindexed = self.iter_overlaps(holders, ids, |part| !part.is_indexed);
-        unindexed.nth(MAX_CATCH_UP_BATCHES).is_none()
+        match self.is_crowded() {
+            true => self.parts.len() - self.indexed_prefix_length <= MAX_CATCH_UP_BATCHES,
+            false => unindexed.nth(MAX_CATCH_UP_BATCHES).is_none(),
+        }
     }
 
     /// Returns whether a batch overlaps `ids` whose origin `is_selected`.
@@ -114,11 +127,9 @@ impl Member {
         ids: IdRange,
         is_selected: impl Fn(Origin) -> bool,
     ) -> bool {
+        let mut overlaps = self.iter_overlaps(holders, ids, |part| is_selected(part.origin));
         (self.origin_counts.iter()).any(|(origin, _)| is_selected(*origin))
-            && (self
-                .iter_overlaps(holders, ids, |part| is_selected(part.origin))
-                .next())
-            .is_some()
+            && (self.is_crowded() || overlaps.next().is_some())
     }
 
     /// Returns whether a batch of `origin` with `ids` may share a body with that of another origin.
@@ -289,6 +300,7 @@ impl CopyIndex {
                 self.members.remove(&member_id);
             } else if member.parts.len() > 2 * batch_count as usize {
                 (member.parts).retain(|part| self.holders.contains_key(&part.holder));
+                member.indexed_prefix_length = 0;
             }
         }
     }
@@ -298,8 +310,14 @@ impl CopyIndex {
         let Some(state) = self.members.get_mut(&member) else {
             return;
         };
-        let unindexed = (state.parts.iter_mut()).filter(|part| {
-            !part.is_indexed && part.ids.overlaps(ids) && self.holders.contains_key(&part.holder)
+        let (is_crowded, first_index) = (state.is_crowded(), state.indexed_prefix_length);
+        if is_crowded {
+            state.indexed_prefix_length = state.parts.len();
+        }
+        let unindexed = (state.parts[first_index..].iter_mut()).filter(|part| {
+            !part.is_indexed
+                && (is_crowded || part.ids.overlaps(ids))
+                && self.holders.contains_key(&part.holder)
         });
         let unindexed = Vec::from_iter(unindexed);
         let old_count = unindexed.len().saturating_sub(MAX_CATCH_UP_BATCHES);
@@ -383,10 +401,8 @@ impl CopyIndex {
     fn has_indexed_overlap(&self, member: MemberId, ids: IdRange) -> bool {
         let member = (self.members.get(&member)).filter(|member| member.indexed_count > 0);
         member.is_some_and(|member| {
-            (member
-                .iter_overlaps(&self.holders, ids, |part| part.is_indexed)
-                .next())
-            .is_some()
+            let mut overlaps = member.iter_overlaps(&self.holders, ids, |part| part.is_indexed);
+            member.is_crowded() || overlaps.next().is_some()
         })
     }
 

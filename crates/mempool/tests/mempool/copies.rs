@@ -1,7 +1,7 @@
 //! Which bodies the index of copies tracks.
 
 use delmora_mempool::CopyIndex;
-use delmora_types::{Batch, Outcome, ValidatorIndex};
+use delmora_types::{Batch, Outcome, TransferBody, ValidatorIndex};
 
 use crate::support::{build_body, sign_alone};
 
@@ -98,4 +98,32 @@ fn a_large_member_is_indexed_only_for_another_origin_and_without_its_old_decided
     let holder = copies.insert_batch(&build_batch(&[(0, 0), (0, 199)]), get_origin(1));
     assert_eq!(copies.get_repeats(Some(holder)).len(), 2);
     assert_eq!(copies.get_body_count(), 10 + 127);
+}
+
+/// KB1001: comparing the ids of each batch with those of all earlier ones took quadratic time.
+#[test]
+fn a_flood_of_tiny_batches_is_indexed_instead_of_scanned_and_its_copies_are_found() {
+    const BATCH_COUNT: u64 = 20_000;
+    let mut copies = CopyIndex::default();
+    let insert_batch = |copies: &mut CopyIndex, number: u64, origin| {
+        let body = TransferBody {
+            id: (u128::from(number) << 64).to_be_bytes(),
+            ..build_body(0, 0)
+        };
+        let batch = Batch::from_transfers(&sign_alone([body])).unwrap();
+        copies.insert_batch(&batch, get_origin(origin))
+    };
+    let honest = insert_batch(&mut copies, BATCH_COUNT, 0);
+    let flood = Vec::from_iter((0..BATCH_COUNT).map(|id| insert_batch(&mut copies, id, 1)));
+    assert_eq!(copies.get_body_count() as u64, BATCH_COUNT + 1);
+    // The removals compact the member's list of parts several times.
+    for (number, holder) in (0..).zip(flood) {
+        assert!(copies.get_repeats(Some(holder)).is_empty());
+        let copy = insert_batch(&mut copies, number, 2);
+        assert_eq!(copies.get_repeats(Some(holder)).len(), 1, "{number}");
+        copies.remove_batch(holder);
+        copies.remove_batch(copy);
+    }
+    copies.remove_batch(honest);
+    assert_eq!(copies.get_body_count(), 0);
 }
