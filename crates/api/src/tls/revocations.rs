@@ -20,8 +20,8 @@ const DER_SEQUENCE_TAG: u8 = 0x30;
 #[derive(Clone, PartialEq)]
 struct List {
     revoked_serials: HashSet<Vec<u8>>,
-    /// Its `thisUpdate`, in Unix seconds, and its number.
-    version: (i64, Option<BigUint>),
+    /// Its number, which orders an authority's lists (RFC 5280), and its `thisUpdate` in Unix seconds.
+    version: (Option<BigUint>, i64),
 }
 
 impl List {
@@ -35,10 +35,15 @@ impl List {
         Self {
             revoked_serials: revoked.map(|entry| entry.raw_serial().to_vec()).collect(),
             version: (
-                parsed.last_update().timestamp(),
                 parsed.crl_number().cloned(),
+                parsed.last_update().timestamp(),
             ),
         }
+    }
+
+    /// A lower number with a later time can also mean that the authority's counter was reset.
+    fn is_superseded_by(&self, other: &Self) -> bool {
+        self.version < other.version && self.version.1 <= other.version.1
     }
 }
 
@@ -86,7 +91,9 @@ impl Revocations {
         let list = List::new(&parsed);
         let current = previous.and_then(|previous| previous.0.get(signer));
         if current.is_some_and(|current| current.version > list.version) {
-            return Err(format!("it is older than the list of \"{name}\" in force").into());
+            return Err(format!(
+                "it is older than the list of \"{name}\" in force: its CRL number is lower, or equal with an earlier thisUpdate"
+            ))?;
         }
         if self.0.get(signer).is_some_and(|other| *other != list) {
             return Err(format!("\"{name}\" has two lists; keep its latest complete one").into());
@@ -96,7 +103,7 @@ impl Revocations {
     }
 
     /// Returns these lists with the revocations of an invalid file: those of every list in `content`
-    /// that its authority has signed, unless it is older than the one in force. None is withdrawn.
+    /// that its authority has signed, unless the one in force supersedes it. None is withdrawn.
     pub fn merge_signed_lists(&self, content: &[u8], authorities: &Authorities) -> Self {
         let (mut decoded, mut rest) = (Vec::new(), content);
         while !rest.is_empty() {
@@ -117,7 +124,7 @@ impl Revocations {
             let list = List::new(&parsed);
             if let Some(signer) = find_signer(&parsed, authorities)
                 && let Some(target) = merged.0.get_mut(signer)
-                && self.0[signer].version <= list.version
+                && !list.is_superseded_by(&self.0[signer])
             {
                 target.revoked_serials.extend(list.revoked_serials);
                 // The complete list that corrects the file can be older than a delta list.

@@ -57,7 +57,7 @@ fn build_distribution_point(name: &str) -> CrlDistributionPoint {
 /// Returns a revocation list in PEM.
 pub fn sign_serial_numbers(
     issuer: &Issuer<'_, impl SigningKey>,
-    now: SystemTime,
+    (now, crl_number): (SystemTime, u64),
     serial_numbers: impl Iterator<Item = u64>,
     partition: Option<&str>,
 ) -> String {
@@ -70,7 +70,7 @@ pub fn sign_serial_numbers(
     let parameters = CertificateRevocationListParams {
         this_update: (now - Duration::from_secs(60)).into(),
         next_update: (now + YEAR).into(),
-        crl_number: 1.into(),
+        crl_number: crl_number.into(),
         issuing_distribution_point: partition.map(|name| CrlIssuingDistributionPoint {
             distribution_point: build_distribution_point(name),
             scope: None,
@@ -176,7 +176,7 @@ impl Authority {
         let serial_numbers = credentials
             .iter()
             .map(|credential| credential.serial_number);
-        sign_serial_numbers(&self.issuer, now, serial_numbers, partition)
+        sign_serial_numbers(&self.issuer, (now, 1), serial_numbers, partition)
     }
 
     /// Returns a builder that trusts this authority and has no certificate.

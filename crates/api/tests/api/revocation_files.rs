@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::authority::{Authority, Credential, YEAR, replace_file};
+use crate::authority::{Authority, Credential, YEAR, replace_file, sign_serial_numbers};
 use crate::fixture::get_bind_error;
 use crate::openssl::run_openssl;
 use crate::revocation::Server;
@@ -142,6 +142,26 @@ async fn an_older_list_withdraws_no_revocation() {
     server.install_lists(&[authority.sign_list_at(SystemTime::now() - YEAR / 2, &[], None)]);
     server.wait_for_reload_failures(1).await;
     assert!(!server.is_served(&revoked).await);
+}
+
+/// KB1101: an authority's clock can have been ahead, and its counter can have been reset.
+#[tokio::test]
+async fn a_list_revokes_if_its_number_or_its_time_is_higher() {
+    let (now, earlier) = (SystemTime::now(), SystemTime::now() - YEAR / 2);
+    for (first, second) in [((now, 2), (earlier, 3)), ((earlier, 3), (now, 2))] {
+        let authority = Authority::new();
+        let revoked = [(); 2].map(|()| authority.issue_credential(&[]));
+        let sign_list = |version, credential: &Credential| {
+            let serial_numbers = [credential.serial_number].into_iter();
+            sign_serial_numbers(&authority.issuer, version, serial_numbers, None)
+        };
+        install_file(&authority, &[sign_list(first, &revoked[0]).as_bytes()]);
+        let server = Server::start(&authority).await;
+        server.install_lists(&[sign_list(second, &revoked[1])]);
+        server.wait_until_served(&revoked[1], false).await;
+        // Only a higher number withdraws a revocation.
+        assert_eq!(server.is_served(&revoked[0]).await, second.1 > first.1);
+    }
 }
 
 /// KB22.

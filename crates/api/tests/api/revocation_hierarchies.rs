@@ -95,7 +95,12 @@ impl Hierarchy {
         };
         let serials = (self.revoked_serials.iter().copied())
             .filter(|serial| get_issuer_index(*serial) == index);
-        sign_serial_numbers(&self.build_issuer(index), SystemTime::now(), serials, None)
+        sign_serial_numbers(
+            &self.build_issuer(index),
+            (SystemTime::now(), 1),
+            serials,
+            None,
+        )
     }
 
     fn sign_lists(&self) -> String {
