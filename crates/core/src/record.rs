@@ -70,7 +70,7 @@ pub struct RejoinState {
     pub position: Position,
     /// State was lost and no floor covers the loss yet.
     pub is_state_lost: bool,
-    /// An operator lifted `position.signing_floor`.
+    /// `position.signing_floor` only orders the watermarks: an operator lifted it, or it is that of an abandoned chain.
     pub is_floor_overridden: bool,
     /// Vote records through this slot may be deleted, so these slots are never signed again, even
     /// if the archive loses them.

@@ -37,6 +37,8 @@ pub(crate) enum Trigger {
         overridden_slot: Option<Slot>,
     },
     FloorComputed(Slot),
+    /// The chain has passed a floor that the watermark cannot carry, because an abandoned chain's is higher.
+    FloorPassed(Slot),
     OverrideApplied(Slot),
     OverrideContradicted,
     /// A finalized block was proposed after the override, or an undisputed one has left its windows.
@@ -62,7 +64,7 @@ impl SigningState {
                     overridden_slot,
                 },
             ) => overridden_slot.map_or(Signing { floor }, |slot| Overridden { slot }),
-            (StateLost, FloorComputed(floor)) => Signing { floor },
+            (StateLost, FloorComputed(floor) | FloorPassed(floor)) => Signing { floor },
             (
                 AwaitingPeers | StateLost | OverrideDisputed | Signing { .. },
                 OverrideApplied(slot),
@@ -176,7 +178,11 @@ mod tests {
                 assert!(matches!(next, StateLost | DuplicateKey), "{trigger:?}");
             }
         }
-        for trigger in [FloorComputed(SLOT), OverrideApplied(SLOT)] {
+        for trigger in [
+            FloorComputed(SLOT),
+            FloorPassed(SLOT),
+            OverrideApplied(SLOT),
+        ] {
             assert!(StateLost.apply_trigger(trigger).is_signing());
             assert_eq!(DuplicateKey.apply_trigger(trigger), DuplicateKey);
             assert_eq!(ReadOnly.apply_trigger(trigger), ReadOnly);

@@ -43,7 +43,10 @@ impl SigningGuard {
             time_ms: u64::MAX,
             status: OverrideStatus::Unconfirmed,
         };
-        let floor_override = Some(floor_override.unwrap_or(legacy_override)).filter(|record| {
+        // A position further ahead continues from the floor of an abandoned chain, and dates no override.
+        let legacy_override =
+            Some(legacy_override).filter(|record| record.slot <= context.chain.get_window_end());
+        let floor_override = floor_override.or(legacy_override).filter(|record| {
             logged.is_override_in_effect() && record.status != OverrideStatus::Confirmed
         });
         let state = match floor_override.map(|record| record.status) {
@@ -119,6 +122,15 @@ impl SigningGuard {
                     context.config.is_mutated(Mutation::SkipSigningFloor);
                 outbox.count_event(Event::SigningFloorSet);
             }
+            Trigger::FloorPassed(floor) => {
+                self.logged.position = Position {
+                    signing_floor: returned.max(self.logged.position).signing_floor.next(),
+                    wal_sequence: 0,
+                };
+                self.logged.is_floor_overridden = true;
+                self.logged.pruned_through = self.logged.pruned_through.max(floor);
+                outbox.count_event(Event::SigningFloorSet);
+            }
             Trigger::OverrideApplied(slot) => self.apply_override(context, outbox, slot, returned),
             Trigger::OverrideContradicted => {
                 self.log_override(context, outbox, OverrideStatus::Disputed);
@@ -148,7 +160,7 @@ impl SigningGuard {
         returned: Position,
     ) {
         // A peer that has not answered may hold a higher watermark, which the next start would take
-        // for a rollback. No floor exceeds a certified slot by over two windows.
+        // for a rollback. No floor of this chain exceeds a certified slot by over two windows.
         let unapplied = Position {
             signing_floor: context.chain.get_window_end().next()
                 + 2 * context.get_parameters().window,

@@ -40,6 +40,8 @@ pub(crate) struct Rejoin {
     pub restored_through: Slot,
     /// The highest position in the runtime record or in the cold store from before the start.
     recorded_position: Position,
+    /// R6.3: the floor that the chain must pass before the loss ends, if the watermark cannot carry it.
+    deferred_floor: Option<Slot>,
     /// The runtime record or an operator states that the WAL is current, so no silent peer is needed.
     is_wal_confirmed: bool,
     /// R6.1 has held. It never reverts.
@@ -61,6 +63,7 @@ impl Rejoin {
             handshake: Handshake::new(nonce),
             restored_through: restored.restored_through,
             recorded_position: recorded_position.max(context.config.witnessed_position),
+            deferred_floor: None,
             is_wal_confirmed: record.is_some_and(|record| record.confirms_wal(logged.position))
                 && !context.config.is_record_outdated,
             is_verified: false,
@@ -116,6 +119,7 @@ impl Rejoin {
         self.guard.apply_trigger(context, outbox, trigger, returned);
         context.has_unconfirmed_override = self.guard.get_override().is_some();
         let state = self.get_state();
+        self.deferred_floor.take_if(|_| state != previous);
         // Messages were signed since the answers and since the operator's request, so neither covers them.
         if state != previous
             && !state.is_signing()
@@ -277,8 +281,17 @@ impl Rejoin {
         } else if self.handshake.has_reached_signing_quorum(context) {
             let highest_certified = self.handshake.get_highest_certified().max(finalized);
             let returned = self.get_returned_position().max(self.guard.get_position());
-            let floor = highest_certified + 2 * context.get_parameters().window;
-            Trigger::FloorComputed(floor.max(returned.signing_floor.next()))
+            let window = context.get_parameters().window;
+            let floor = highest_certified + 2 * window;
+            // Only an abandoned chain can have left a floor beyond that of an override.
+            if self.deferred_floor.is_none() && returned.signing_floor <= floor + 2 * window {
+                Trigger::FloorComputed(floor.max(returned.signing_floor.next()))
+            } else {
+                match *self.deferred_floor.get_or_insert(floor) {
+                    floor if floor <= finalized => Trigger::FloorPassed(floor),
+                    _ => return,
+                }
+            }
         } else {
             return;
         };

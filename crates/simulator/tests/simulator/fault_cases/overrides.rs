@@ -357,3 +357,41 @@ fn require_revocation(has_restarts: bool) -> Verdict {
     assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
     Ok(())
 }
+
+/// KB1100: every cold store holds a floor of an abandoned chain, far beyond the slot of the override.
+fn override_below_abandoned_floor() -> Verdict<Simulation> {
+    let mut scenario = configure_validators(Scenario::new(1, 4), |config| {
+        config.witnessed_position.signing_floor = Slot(100_000)
+    });
+    scenario.parameters.window = 8;
+    let mut simulation = Simulation::start(scenario)?;
+    let all = simulation.get_all();
+    assert_eq!(simulation.count_slots(5_000)?, 0);
+    simulation.override_signing_floor(all, Slot(0))?;
+    simulation.wait_for_signing(all, 60_000)?;
+    // The WAL no longer holds the override's record.
+    simulation.run_for(120_000)?;
+    Ok(simulation)
+}
+
+#[test]
+fn a_floor_of_an_abandoned_chain_does_not_silence_a_later_restart() -> Verdict {
+    let mut simulation = override_below_abandoned_floor()?;
+    simulation.run_with_fault(Fault::Crash((0..1).into(), Crash::Kill), 10_000)?;
+    simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn a_floor_of_an_abandoned_chain_does_not_silence_a_replaced_disk() -> Verdict {
+    let (mut simulation, replaced) = (override_below_abandoned_floor()?, ValidatorIndex(0));
+    lose_disks(&mut simulation, replaced.into(), DiskLoss::Wipe)?;
+    simulation.run_for(30_000)?;
+    simulation.run_with_fault(Fault::Crash(replaced.into(), Crash::PowerLoss), 10_000)?;
+    simulation.run_for(10_000)?;
+    // The quorum now needs the replaced validator.
+    let crash = simulation.start_fault(Fault::Crash((1..2).into(), Crash::Kill))?;
+    assert!(simulation.count_slots(20_000)? > 40);
+    simulation.end_fault(crash)?;
+    simulation.require_full_recovery()
+}
