@@ -6,5 +6,5 @@
 - **Fix.** A start also drops a transfer that a block has refused after the slot of its record. A later submission has a later record, and stays.
 - **Rejected.** A WAL record of the drop: release 0.5.0 refuses an unknown tag, which would end rollbacks, and the refusal is answered before that record's fsync.
 - **Test.** `a_refused_transfer_is_restored_only_from_a_later_submission`.
-- **Cost.** A start reads the blocks since the oldest undecided transfer that could be refused, at most those of the WAL's age. Dated payments normally cause no read.
+- **Cost.** A start reads the outcomes since the oldest undecided transfer that could be refused, at most those of the WAL's age, and the blocks that have a refusal. Dated payments normally cause no read.
 - **Limit.** An origin that never executes the refusing block, as after a state sync, or that logs the transfer again while that block is decided but not executed, keeps the transfer. `over_quota` proves nothing, so cancel a row before you pay it in another way.

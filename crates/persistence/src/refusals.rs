@@ -43,7 +43,13 @@ impl Refusals {
             && self.reader.is_slot_local(self.next_slot)
             && self.slots.len() < MAX_BODY_COUNT
         {
-            if let Ok(finalized) = self.reader.read_block(self.next_slot) {
+            let has_refusal = |outcomes: Vec<_>| outcomes.into_iter().any(is_refusal);
+            if self
+                .reader
+                .read_outcomes(self.next_slot)
+                .is_ok_and(has_refusal)
+                && let Ok(finalized) = self.reader.read_block(self.next_slot)
+            {
                 let outcomes = finalized.block.iter_body_hashes().zip(&finalized.outcomes);
                 for (hash, _) in outcomes.filter(|(_, outcome)| is_refusal(**outcome)) {
                     self.slots.entry(to_body_id(hash)).or_insert(self.next_slot);

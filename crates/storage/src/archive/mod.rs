@@ -34,7 +34,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
 use delmora_types::{
-    BodyHashes, ChainSnapshot, CoinPublicKey, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey,
+    BodyHashes, ChainSnapshot, CoinPublicKey, FinalizedBlock, Hash, Outcome, ReceiptPaths, Slot,
+    TransferKey,
 };
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
@@ -174,6 +175,10 @@ impl Archive {
 
     pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
         self.read_slot(slot, Segment::read_block_summary)
+    }
+
+    pub fn read_outcomes(&self, slot: Slot) -> Result<Vec<Outcome>> {
+        self.read_slot(slot, Segment::read_outcomes)
     }
 
     pub fn read_locator(&self, slot: Slot) -> Result<Option<Locator>> {

@@ -121,9 +121,17 @@ impl Body {
             encoded_bytes - LENGTH_BYTES as usize
         };
         let byte_size = Header::BYTE_SIZE + self.parts.iter().map(get_batch_bytes).sum::<usize>();
+        Some(BlockSummary::from_parts(
+            summary,
+            byte_size,
+            &self.decode_outcomes()?,
+        ))
+    }
+
+    /// Returns `None` if an outcome is unknown.
+    pub fn decode_outcomes(&self) -> Option<Vec<Outcome>> {
         let decode_outcome = |byte: &u8| Outcome::try_from_slice(&[*byte]).ok();
-        let outcomes: Option<Vec<_>> = self.outcomes.iter().map(decode_outcome).collect();
-        Some(BlockSummary::from_parts(summary, byte_size, &outcomes?))
+        self.outcomes.iter().map(decode_outcome).collect()
     }
 
     /// Locates the batches of a body that is stored at `body_offset`.

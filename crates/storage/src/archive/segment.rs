@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Outcome, Slot};
 
 use super::extent::Extent;
 use super::layout::{Layout, Version};
@@ -157,6 +157,11 @@ impl Segment {
     /// Reads no staged batch, and decodes no batch.
     pub fn read_block_summary(&self, slot: Slot) -> Result<Option<BlockSummary>> {
         Ok((self.read_body(slot)?).and_then(|(summary, body, _)| body.summarize_block(&summary)))
+    }
+
+    /// Reads no staged batch, and decodes no batch.
+    pub fn read_outcomes(&self, slot: Slot) -> Result<Option<Vec<Outcome>>> {
+        Ok((self.read_body(slot)?).and_then(|(_, body, _)| body.decode_outcomes()))
     }
 
     pub fn read_record(&self, slot: Slot) -> Result<Option<Record>> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use delmora_types::api::BlockSummary;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    BodyHashes, ChainLink, ChainState, FinalizedBlock, Gap, GapContent, PermanentRecord,
+    BodyHashes, ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Outcome, PermanentRecord,
     ReceiptPaths, Slot, TransferKey,
 };
 
@@ -189,6 +189,14 @@ impl LedgerReader {
         match self.0.get_unsynced_block(slot)? {
             Some(finalized) => Ok(BlockSummary::new(&finalized, None)),
             None => self.0.archive.read_block_summary(slot),
+        }
+    }
+
+    /// Returns the outcomes of `slot`, without reading its staged batches.
+    pub fn read_outcomes(&self, slot: Slot) -> Result<Vec<Outcome>> {
+        match self.0.get_unsynced_block(slot)? {
+            Some(finalized) => Ok(finalized.outcomes.clone()),
+            None => self.0.archive.read_outcomes(slot),
         }
     }
 
