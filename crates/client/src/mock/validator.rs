@@ -30,6 +30,8 @@ pub enum Behavior {
     SlowLookups(usize),
     /// Follows the API, and answers each request after this delay.
     Delayed(Duration),
+    /// Like [`Self::Delayed`], only for chain proofs.
+    DelayedProofs(Duration),
     /// Follows the API, but has not read the slots that its state sync skipped.
     SkippedSlots,
     /// Streams blocks that commit to another configuration, and no chain proof.
@@ -38,6 +40,8 @@ pub enum Behavior {
     WithheldConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
     OmittedSlotProofs,
+    /// Proves the outcomes of each receipt by the steps to its latest slot.
+    PaddedSlotProofs,
     /// Answers each request for a slot's proof with that of slot 1.
     FirstSlotProofs,
     /// Keeps its sockets open and answers nothing.

@@ -8,7 +8,7 @@ use delmora_client::failover::*;
 use delmora_types::Slot;
 use delmora_types::api::{FlowState, Impairment, Progress, SealSchedule};
 
-const SLOT_MS: u64 = 250;
+pub const SLOT_MS: u64 = 250;
 const TRANSFER_BYTES: usize = 200;
 /// The longest latency at a validator of the bank's region in a healthy network.
 pub const HEALTHY_LATENCY_MS: u64 = 525;
@@ -85,6 +85,7 @@ pub struct Network {
     pub retry_after: Option<Duration>,
     /// The time to each deadline, which only the client heeds.
     pub validity: Option<Duration>,
+    is_bank_stalled: bool,
     pub now_ms: u64,
     pub latencies_ms: BTreeMap<TransferId, u64>,
     pub abandoned: BTreeMap<TransferId, AbandonReason>,
@@ -108,6 +109,30 @@ pub struct Network {
     requests: BTreeMap<RequestId, OpenRequest>,
 }
 
+/// Returns a state machine with one endpoint in each of `regions`.
+pub fn create_failover(regions: Vec<String>) -> Failover {
+    Failover::new(FailoverConfig {
+        regions,
+        slot_interval: Duration::from_millis(SLOT_MS),
+        max_block_bytes: 2_000_000,
+        submit_timeout: Duration::from_secs(60),
+    })
+}
+
+/// Returns the schedule that a validator sends at `now_ms`.
+pub fn build_seal_schedule(admitted_at_ms: u64, now_ms: u64) -> SealSchedule {
+    SealSchedule {
+        admitted_at_ms,
+        seal_times_ms: Vec::from_iter((1..=32).map(|index| (now_ms / SLOT_MS + index) * SLOT_MS)),
+    }
+}
+
+/// Returns the answer to a request for a proof of `required_slot`, if a validator at `slot` has one after `wait`.
+pub fn build_proof_response(required_slot: Slot, slot: Slot, wait: Duration) -> Option<Response> {
+    let proved_slot = (required_slot <= slot).then_some(slot);
+    (proved_slot.is_some() || wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(proved_slot))
+}
+
 impl Network {
     /// Returns a network that has run for 3 s. Each letter of `regions` is one endpoint, and the bank is in region `a`.
     pub fn start(regions: &str, interval_ms: u64) -> Self {
@@ -117,12 +142,7 @@ impl Network {
     /// Like [`Self::start`], with validators of release 0.4.0 unless `has_flow_states`.
     pub fn start_release(regions: &str, interval_ms: u64, has_flow_states: bool) -> Self {
         let mut network = Self {
-            failover: Failover::new(FailoverConfig {
-                regions: regions.chars().map(String::from).collect(),
-                slot_interval: Duration::from_millis(SLOT_MS),
-                max_block_bytes: 2_000_000,
-                submit_timeout: Duration::from_secs(60),
-            }),
+            failover: create_failover(regions.chars().map(String::from).collect()),
             behaviors: vec![Behavior::Honest; regions.len()],
             is_halted: false,
             has_flow_states: vec![has_flow_states; regions.len()],
@@ -137,6 +157,7 @@ impl Network {
             interval_ms,
             retry_after: None,
             validity: None,
+            is_bank_stalled: false,
             now_ms: 0,
             latencies_ms: BTreeMap::new(),
             abandoned: BTreeMap::new(),
@@ -237,6 +258,28 @@ impl Network {
         }
     }
 
+    /// Loses the open probes of `endpoint` on a connection that works, as a proxy can.
+    pub fn drop_open_probes(&mut self, endpoint: EndpointIndex) {
+        for open in self.requests.values_mut() {
+            if open.endpoint == endpoint && !matches!(open.request, Request::Submit(_)) {
+                open.response = Some((u64::MAX, Err(Failure::Unavailable)));
+            }
+        }
+    }
+
+    /// Runs while the bank gets no CPU time. Its timers then fire before it reads the responses.
+    pub fn stall_bank(&mut self, duration_ms: u64) {
+        self.is_bank_stalled = true;
+        self.run_for(duration_ms);
+        self.is_bank_stalled = false;
+        self.perform_actions();
+    }
+
+    /// Returns since when the oldest unresolved transfer waits.
+    pub fn find_oldest_submission_ms(&self) -> Option<u64> {
+        self.submission_times_ms.values().next().copied()
+    }
+
     /// Stops the load, and runs until every transfer has ended.
     pub fn drain_transfers(&mut self) {
         self.interval_ms = 0;
@@ -319,7 +362,7 @@ impl Network {
         };
         if let Some((_, result)) = open
             .response
-            .take_if(|(time_ms, _)| *time_ms <= self.now_ms)
+            .take_if(|(time_ms, _)| *time_ms <= self.now_ms && !self.is_bank_stalled)
         {
             if matches!(result, Ok(Response::Submit { .. } | Response::Status(_))) {
                 (self.failover).record_flow_state(
@@ -400,8 +443,7 @@ impl Network {
         let response = match &open.request {
             Request::Status if behavior == Behavior::Inflating => Response::Status(Slot(u64::MAX)),
             Request::Status => Response::Status(Slot(slot)),
-            Request::Proof(required) if required.0 <= slot => Response::Proof(Some(Slot(slot))),
-            Request::Proof(_) => (wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(None))?,
+            Request::Proof(required) => build_proof_response(*required, Slot(slot), wait)?,
             Request::Submit(transfers) => {
                 let receipt_slot = slot.min(self.get_slot_at(self.now_ms - self.receipt_delay_ms));
                 let is_ended = wait >= POLL_TIMEOUT
@@ -421,14 +463,9 @@ impl Network {
                     _ => is_ended.then_some(TransferResponse::Pending),
                 };
                 let answers = transfers.iter().map(build_answer).collect::<Option<_>>()?;
-                let seals = (1..=32).map(|index| (self.now_ms / SLOT_MS + index) * SLOT_MS);
-                let seal_schedule = Some(SealSchedule {
-                    admitted_at_ms: open.arrival_ms,
-                    seal_times_ms: seals.collect(),
-                });
                 Response::Submit {
                     answers,
-                    seal_schedule,
+                    seal_schedule: Some(build_seal_schedule(open.arrival_ms, self.now_ms)),
                     retry_after: self.retry_after,
                 }
             }
@@ -437,6 +474,9 @@ impl Network {
     }
 
     fn perform_actions(&mut self) {
+        if self.is_bank_stalled {
+            return;
+        }
         let now = Time::from_millis(self.now_ms);
         let is_broken = |endpoint, _| self.broken_connections.contains(&endpoint);
         self.failover.check_connections(now, is_broken);
@@ -481,7 +521,8 @@ impl Network {
                             ends_on_impairment: self.failover.needs_impairment_response(endpoint),
                             silent_peer: self.failover.find_silent_peer(endpoint),
                             flow_state: FlowState::default(),
-                            response: None,
+                            response: (self.broken_connections.contains(&endpoint))
+                                .then_some((u64::MAX, Err(Failure::Unavailable))),
                         },
                     );
                 }
