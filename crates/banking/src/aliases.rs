@@ -1,20 +1,24 @@
 //! Other ids under which a row may be paid already. The ledger sees unrelated ids, so they are looked up
 //! before anything is sent.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use delmora_types::api::MAX_KEYS_PER_LOOKUP;
+use delmora_client::{LookupKey, PaymentResult, PaymentStatus};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Transfer, TransferKey, make_dated_id};
+use delmora_types::{IdKind, MemberId, Transfer, TransferKey, make_dated_id};
 use uuid::Uuid;
 
 use crate::comparison::iter_differences;
 use crate::error::{InvalidInput, OutcomeOpen};
 use crate::input::{Column, Row, Rows, strip_comment_marker};
 use crate::network::Network;
+use crate::range::Range;
 use crate::reference::{derive_reference_id, is_integer};
 use crate::row_result::{IdQuery, RowResult, RowStatus};
+use crate::statement::{StatementReader, list_unsigned_transfers};
+use crate::time::TimeMs;
 
 const DAY_MS: u64 = 86_400_000;
 /// A UUIDv7 whose time is this far after a row's date and the present is taken for random digits.
@@ -26,8 +30,11 @@ const CURRENCY_PREFIXES: [&str; 7] = ["R", "r", "RM", "Rs", "Rp", "kr", "Kr"];
 /// A tool converts all cells of a form, so this many rows, evenly spaced, reveal it.
 const SAMPLE_ROW_COUNT: usize = 32;
 const MAX_LISTED_ERROR_COUNT: usize = 20;
+/// A cancellation can be urgent, so it reads this many transfers of a statement, for at most this long.
+const MAX_SEARCHED_TRANSFER_COUNT: u64 = 100_000;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns the payments under `keys` that the validators find.
+/// Returns the payments that the validators find under `keys`, or under their renewals and retries.
 async fn find_payments(
     network: &Network,
     keys: impl Iterator<Item = TransferKey>,
@@ -36,18 +43,20 @@ async fn find_payments(
     if keys.is_empty() {
         return Ok(payments);
     }
-    let client = network.start_client()?;
-    // A longer list would only be sampled.
-    for keys in keys.chunks(MAX_KEYS_PER_LOOKUP) {
-        let record_payment = |index: usize, transfer: Transfer, _| {
-            if !transfer.as_ref().is_marker() {
-                payments.insert(keys[index], transfer);
-            }
-            anyhow::Ok(())
-        };
-        (client.find_finalized_transfers(keys, record_payment).await)
-            .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?;
-    }
+    let record_payment = |index: usize, result: PaymentResult| {
+        if let (PaymentStatus::Finalized, Some((transfer, _))) = (result.status, result.applied)
+            && !transfer.as_ref().is_marker()
+        {
+            payments.insert(keys[index], transfer);
+        }
+        anyhow::Ok(())
+    };
+    let subjects = keys.iter().map(|key| LookupKey::from(*key).into());
+    (network
+        .start_client()?
+        .look_up_payments(subjects, record_payment)
+        .await)
+        .map_err(|error| OutcomeOpen::before_sending().mark_error(error))?;
     Ok(payments)
 }
 
@@ -136,8 +145,61 @@ pub(crate) async fn check_submitted_rows(network: &Network, rows: &dyn Rows) -> 
     report_errors(candidates.iter().filter_map(find_error).collect())
 }
 
-/// Returns the result of each of `queries`, by its index, whose reference a program or a gateway has paid under
-/// the dated id of its date. Without a date, that is each day whose ids are valid now. Fails for an unusable id.
+/// Returns the dated `key` with the time 0. What remains depends only on the debtor and the reference.
+fn clear_time(mut key: TransferKey) -> TransferKey {
+    key.id[..6].fill(0);
+    key
+}
+
+fn build_dated_key(query: &IdQuery, time_ms: u64) -> TransferKey {
+    TransferKey {
+        id: make_dated_id(time_ms, &query.reference),
+        ..query.key.key
+    }
+}
+
+/// Searches the debtors' statements, from `window_ms` before the first date of `queries` or the present, for the
+/// dated ids of their references. Returns the paid keys by their [`clear_time`] form.
+async fn search_dated_ids(
+    network: &Network,
+    queries: impl Iterator<Item = &IdQuery>,
+    (now_ms, window_ms): (u64, u64),
+) -> HashMap<TransferKey, Option<TransferKey>> {
+    let (mut paid_keys, mut first_dates_ms) = (HashMap::new(), BTreeMap::<MemberId, u64>::new());
+    for query in queries {
+        paid_keys.insert(build_dated_key(query, 0), None);
+        let first_ms = (first_dates_ms.entry(query.key.key.debtor_member)).or_insert(now_ms);
+        *first_ms = query.date_ms.unwrap_or(now_ms).min(*first_ms);
+    }
+    let search_statements = async {
+        for (member, date_ms) in first_dates_ms {
+            let client = network.start_client()?;
+            let range = Range {
+                from_slot: Some(network.get_configuration().get_last_version_1_slot().next()),
+                from_time: Some(TimeMs(date_ms.saturating_sub(window_ms))),
+                ..Range::default()
+            };
+            let mut reader = StatementReader::open(&client, member, range).await?;
+            while reader.coverage.applied_count < MAX_SEARCHED_TRANSFER_COUNT
+                && let Some(part) = reader.read_part().await?
+            {
+                let transfers = part.iter_slots().flat_map(list_unsigned_transfers);
+                let keys = transfers.map(|transfer| transfer.as_ref().get_key());
+                for key in keys.filter(|key| key.get_kind() == IdKind::Dated) {
+                    (paid_keys.entry(clear_time(key))).and_modify(|paid| *paid = Some(key));
+                }
+            }
+        }
+        anyhow::Ok(())
+    };
+    // No failure prevents the cancellation, which is true of the id that it names.
+    _ = tokio::time::timeout(SEARCH_TIMEOUT, search_statements).await;
+    paid_keys
+}
+
+/// Returns the result of each of `queries`, by its index, whose reference a program or a gateway has paid under a
+/// dated id. It looks up that of its date, or without one, of each day whose ids are valid now, and searches the
+/// statement for other times. Fails for an unusable id.
 pub(crate) async fn find_uncancellable_ids(
     network: &Network,
     queries: &[IdQuery],
@@ -145,24 +207,35 @@ pub(crate) async fn find_uncancellable_ids(
     let (now_ms, configuration) = (get_unix_time_ms(), network.get_configuration());
     let window_ms = configuration.get_parameters().get_deduplication_window_ms();
     let recent_days = now_ms.saturating_sub(window_ms) / DAY_MS..=now_ms / DAY_MS + 1;
-    let list_dated_keys = |query: &IdQuery| {
+    let has_reference = |query: &IdQuery| {
         // The client rejects these by itself.
         let may_be_uetr = !network.client_config.has_ledger_ids
             && configuration.has_gateway(query.key.key.debtor_member);
+        !query.reference.is_empty() && !may_be_uetr
+    };
+    let list_dated_keys = |query: &IdQuery| {
         let mut dates_ms = match query.date_ms {
-            _ if query.reference.is_empty() || may_be_uetr => Vec::new(),
+            _ if !has_reference(query) => Vec::new(),
             Some(date_ms) => vec![date_ms, date_ms - date_ms % DAY_MS],
             None => Vec::from_iter(recent_days.clone().map(|day| day * DAY_MS)),
         };
         dates_ms.dedup();
-        Vec::from_iter(dates_ms.into_iter().map(|date_ms| TransferKey {
-            id: make_dated_id(date_ms, &query.reference),
-            ..query.key.key
-        }))
+        Vec::from_iter(
+            dates_ms
+                .into_iter()
+                .map(|date_ms| build_dated_key(query, date_ms)),
+        )
     };
-    let payments = find_payments(network, queries.iter().flat_map(list_dated_keys)).await?;
+    let searched_queries = queries.iter().filter(|query| has_reference(query));
+    let (payments, found_keys) = tokio::join!(
+        find_payments(network, queries.iter().flat_map(list_dated_keys)),
+        search_dated_ids(network, searched_queries, (now_ms, window_ms))
+    );
+    let payments = payments?;
     let select_query = |(index, query): (usize, &IdQuery)| {
-        let paid_key = (list_dated_keys(query).into_iter()).find(|key| payments.contains_key(key));
+        let paid_key = (list_dated_keys(query).into_iter())
+            .find(|key| payments.contains_key(key))
+            .or_else(|| *found_keys.get(&build_dated_key(query, 0))?);
         (paid_key.is_some() || is_unusable(query.key.key, query.date_ms, now_ms))
             .then_some((index, paid_key))
     };

@@ -148,7 +148,7 @@ impl<'a> AnchorSource<'a> {
         self.report_failure(slot, result)
     }
 
-    async fn wait_for_quorum_votes(&self, slot: Slot) -> Option<Arc<SlotProof>> {
+    pub(crate) async fn wait_for_quorum_votes(&self, slot: Slot) -> Option<Arc<SlotProof>> {
         if !self
             .verifier
             .get_configuration()

@@ -104,6 +104,11 @@ impl<'a> Batch<'a> {
             );
             return Ok(Permission::LookUp);
         }
+        // A statement that is too long to search leaves every row of an unmigrated member undecided.
+        for (debtor, key) in secret_keys {
+            // A paid file needs no migration, and a marker's submission reports a lasting failure.
+            _ = self.client.migrate_member(*debtor, key).await;
+        }
         let mut claims = secret_keys
             .iter()
             .map(|(debtor, key)| self.acquire_marker(*debtor, key));
@@ -339,6 +344,13 @@ impl<'a> Batch<'a> {
         let horizon_ms = dates_ms.min().map_or(0, |date_ms| {
             compute_horizon_ms(date_ms, configuration.get_parameters())
         });
+        // The search below reads old headers, which the listed validators may lack.
+        let proofs = self.network.verifier.list_proofs(0);
+        if (proofs.iter().map(|proof| &proof.header))
+            .any(|header| header.slot.next() >= switch_slot && header.timestamp_ms < horizon_ms)
+        {
+            return Ok(None);
+        }
         let finalized_slot = self.client.get_finalized_slot().await?;
         let first_slot = (find_first_slot(self.client, TimeMs(horizon_ms), finalized_slot).await?)
             .max(configuration.get_last_version_1_slot().next());

@@ -11,7 +11,7 @@ use delmora_types::{
 };
 use uuid::Uuid;
 
-use crate::input::{Column, Row, TransferFile, iter_row_keys};
+use crate::input::{Column, Row, TransferFile, iter_row_keys, may_be_nested_retry};
 use crate::text::escape_cell;
 use crate::text::normalize_line_endings;
 
@@ -52,10 +52,10 @@ pub struct ComparisonCounts {
     pub different: u64,
 }
 
-/// What a gateway's payment has in common with the row of its UETR: the members, amount and currency.
-type Amount = (MemberId, MemberId, u64, Box<str>);
+/// What a payment under an unrelated id has in common with its row: the members, amount and currency.
+pub(crate) type Amount = (MemberId, MemberId, u64, Box<str>);
 
-fn get_amount(transfer: TransferRef<'_>) -> Amount {
+pub(crate) fn get_amount(transfer: TransferRef<'_>) -> Amount {
     (
         transfer.get_debtor_member(),
         transfer.get_creditor_member(),
@@ -68,7 +68,9 @@ fn get_amount(transfer: TransferRef<'_>) -> Amount {
 #[derive(Default)]
 struct Candidates {
     row_count: usize,
+    /// Those that may be nested retries come first.
     transfers: Vec<(Slot, Transfer)>,
+    retry_count: usize,
     /// How many of `transfers` are reported with a row.
     reported_count: usize,
 }
@@ -220,7 +222,7 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Keeps `transfer` if a gateway may have paid a row with it, under another id than the row's UETR.
+    /// Keeps `transfer` if it may have paid a row as a nested retry, or under a gateway's id for the row's UETR.
     fn add_unmatched_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
         let candidates_by_amount = self.candidates_by_amount.get_or_insert_with(|| {
             let mut by_amount = BTreeMap::<Amount, Candidates>::new();
@@ -230,12 +232,23 @@ impl<'a> Comparison<'a> {
             }
             by_amount
         });
-        match candidates_by_amount.get_mut(&get_amount(transfer)) {
-            Some(candidates) if candidates.transfers.len() < candidates.row_count => {
-                candidates.transfers.push((slot, transfer.to_transfer()));
-                Ok(())
-            }
-            _ => self.write_extra(slot, transfer),
+        let Some(candidates) = candidates_by_amount.get_mut(&get_amount(transfer)) else {
+            return self.write_extra(slot, transfer);
+        };
+        let transfers = &mut candidates.transfers;
+        transfers.push((slot, transfer.to_transfer()));
+        if may_be_nested_retry(transfer.get_key()) && candidates.retry_count < candidates.row_count
+        {
+            let index = transfers.len() - 1;
+            transfers.swap(candidates.retry_count, index);
+            candidates.retry_count += 1;
+        }
+        match transfers
+            .split_off(transfers.len().min(candidates.row_count))
+            .pop()
+        {
+            Some((slot, transfer)) => self.write_extra(slot, transfer.as_ref()),
+            None => Ok(()),
         }
     }
 
@@ -246,23 +259,26 @@ impl<'a> Comparison<'a> {
 
     /// `configuration` is the latest, and tells which debtors have a gateway. A row of theirs is not `missing` if
     /// a transfer without a row has its [`Amount`]: that may be its payment, so their ids are `different`.
+    /// For another debtor, that holds for a transfer that may be a nested retry.
     pub(crate) fn finish(mut self, configuration: &Configuration) -> Result<ComparisonCounts> {
         let mut candidates_by_amount = self.candidates_by_amount.take().unwrap_or_default();
         let mut missing_rows = Vec::new();
         for row in Vec::from_iter(self.rows.drain(..).flatten()) {
             let in_file = row.unsigned.as_ref();
+            let has_gateway = configuration.has_gateway(in_file.get_debtor_member());
+            let count_transfers = |candidates: &Candidates| match has_gateway {
+                true => candidates.transfers.len(),
+                false => candidates.retry_count,
+            };
             let Some(candidates) = (candidates_by_amount.get_mut(&get_amount(in_file)))
-                .filter(|_| configuration.has_gateway(in_file.get_debtor_member()))
-                .filter(|candidates| !candidates.transfers.is_empty())
+                .filter(|candidates| count_transfers(candidates) > 0)
             else {
                 missing_rows.push(row);
                 continue;
             };
             // With fewer transfers than rows, any of the rows may be the paid one.
-            candidates.reported_count = candidates
-                .transfers
-                .len()
-                .min(candidates.reported_count + 1);
+            candidates.reported_count =
+                count_transfers(candidates).min(candidates.reported_count + 1);
             let (slot, transfer) = &candidates.transfers[candidates.reported_count - 1];
             let [file_value, ledger_value] =
                 [in_file, transfer.as_ref()].map(|transfer| Column::Id.format_value(transfer));

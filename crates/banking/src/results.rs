@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_client::Client;
 use delmora_types::{Slot, TransferKey};
 use indicatif::ProgressBar;
 use uuid::Uuid;
@@ -176,6 +177,14 @@ impl ResultWriter {
             receipts.append_receipt(transfer, receipt)?;
         }
         Ok(())
+    }
+
+    /// Precedes [`Self::finish`], so that a row is reported only once its receipt outlasts the validator set.
+    pub(crate) async fn append_quorum_votes(&mut self, client: &Client) -> Result<()> {
+        match &mut self.receipts {
+            Some(receipts) => receipts.append_quorum_votes(client).await,
+            None => Ok(()),
+        }
     }
 
     /// The summary describes the rows whose status fails `is_success`.

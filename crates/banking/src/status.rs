@@ -71,5 +71,6 @@ async fn look_up_subjects(
     };
     let payments = subjects.iter_payments();
     client.look_up_payments(payments, write_result).await?;
+    writer.append_quorum_votes(&client).await?;
     writer.finish(RowStatus::is_finalized)
 }

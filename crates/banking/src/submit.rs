@@ -302,6 +302,7 @@ async fn send_subjects(
         );
         subjects.visit_subject(index, |subject| writer.write_result(subject, result))?;
     }
+    writer.append_quorum_votes(&client).await?;
     writer.finish(match operation {
         Operation::Submit | Operation::Retry => RowStatus::is_finalized,
         Operation::Cancel => |status| status == RowStatus::Cancelled,

@@ -101,6 +101,12 @@ pub(crate) fn iter_row_keys(key: TransferKey) -> impl Iterator<Item = TransferKe
     once(key).chain((key.get_kind() == IdKind::Reserved && retry_key != key).then_some(retry_key))
 }
 
+/// Returns whether a payment with `key` that has none of the keys of a row may still be that row's. Release 0.5.0
+/// also retried a refused retry under ids that derive from its id, and those cannot be listed.
+pub(crate) fn may_be_nested_retry(key: TransferKey) -> bool {
+    key.get_kind() == IdKind::Reserved
+}
+
 /// Rows in memory, or in a [`Spool`].
 pub trait Rows: Sync {
     /// Returns the number of rows.

@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::ProofVerifier;
+use delmora_client::{Client, ProofVerifier};
 use delmora_types::governance::ConfigurationHistory;
 use delmora_types::{Hash, Receipt, Slot, Transfer};
 
 use super::encoder::ReceiptEncoder;
 use super::line::{StoredLine, StoredReceipt};
 use super::reader::{is_torn_line, iter_receipt_lines};
-use crate::anchors::Anchor;
+use crate::anchors::{Anchor, AnchorSource};
 use crate::output::sync_parent_directory;
 
 /// Appends the receipts that a file lacks. It holds the file's lock, so runs can share a file.
@@ -130,6 +130,23 @@ impl ReceiptAppender {
     pub(super) fn append_anchors(&mut self, anchors: &[Anchor]) -> Result<()> {
         let bytes = self.encoder.encode_anchors(anchors, Some(&self.verifier))?;
         (self.file.write_all(&bytes)).with_context(|| self.describe_write_error())
+    }
+
+    /// Writes the collected receipts together with the execution votes of a quorum, which follow a receipt within a
+    /// round trip. From the first slot that lacks them, the anchors are left to [`super::anchor_receipts`].
+    pub async fn append_quorum_votes(&mut self, client: &Client) -> Result<()> {
+        let (source, mut anchors) = (AnchorSource::new(client, &self.verifier), Vec::new());
+        while let Some(slot) = self.unanchored_slots.first()
+            && let Some(proof) = source.wait_for_quorum_votes(*slot).await
+        {
+            anchors.push(Anchor::Slot(proof));
+            self.unanchored_slots.pop_first();
+        }
+        if anchors.is_empty() {
+            return Ok(());
+        }
+        (self.write_collected()).with_context(|| self.describe_write_error())?;
+        self.append_anchors(&anchors)
     }
 
     /// Makes the appended receipts durable, and returns the slots for [`super::anchor_receipts`].

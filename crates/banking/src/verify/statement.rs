@@ -1,6 +1,6 @@
 //! Verifies a saved statement offline, and what it proves about the rows of a transfer file.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,8 +14,9 @@ use super::live::SavedSlot;
 use super::saved_file::SavedFile;
 use crate::anchors::{AnchorLine, verify_anchors};
 use crate::carried_proofs::{add_carried_proofs, parse_line};
+use crate::comparison::{Amount, get_amount};
 use crate::export::Coverage;
-use crate::input::{Row, compute_horizon_ms, iter_row_keys};
+use crate::input::{Row, compute_horizon_ms, iter_row_keys, may_be_nested_retry};
 use crate::network::Network;
 use crate::range::{Range, TimeRange};
 use crate::statement::{BoundaryProofs, StatementLine, StatementReader};
@@ -37,7 +38,7 @@ pub enum PaymentStatus {
     NotPaidInPeriod,
     /// The same for the part of that time since an upgrade, before which there are no statements.
     NotPaidSinceUpgrade,
-    /// It lists none, but lacks a part of that time or belongs to neither party, or a gateway may have used another id.
+    /// It lists none, but lacks a part of that time or belongs to neither party, or a gateway or a nested retry may have used another id.
     NotCovered,
 }
 
@@ -48,45 +49,70 @@ impl PaymentStatus {
     }
 }
 
-type PaidSlots = HashMap<TransferKey, Option<Slot>>;
-
-fn create_paid_slots<'a>(rows: impl Iterator<Item = &'a Row>) -> PaidSlots {
-    rows.flat_map(Row::iter_keys)
-        .map(|key| (key, None))
-        .collect()
+/// What the parts of a statement list for some rows.
+struct RowPayments {
+    slots: HashMap<TransferKey, Option<Slot>>,
+    /// Whether a transfer of no row has that amount, and may be a nested retry.
+    has_nested_retry: HashMap<Amount, bool>,
 }
 
-fn find_paid_slot(row: &Row, paid_slots: &PaidSlots) -> Option<Slot> {
-    row.iter_keys().find_map(|key| paid_slots[&key])
-}
+impl RowPayments {
+    fn new<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Self {
+        let keys = rows.clone().flat_map(Row::iter_keys);
+        let amounts = rows.map(|row| get_amount(row.unsigned.as_ref()));
+        Self {
+            slots: keys.map(|key| (key, None)).collect(),
+            has_nested_retry: amounts.map(|amount| (amount, false)).collect(),
+        }
+    }
 
-/// Sets the slot of each key of `paid_slots` that `part` lists.
-fn record_paid_slots(part: &StatementPart, paid_slots: &mut PaidSlots) {
-    for slot in part.iter_slots() {
-        for body in &slot.transfers {
-            let key = body.to_unsigned_transfer().as_ref().get_key();
-            for key in iter_row_keys(key) {
-                (paid_slots.entry(key)).and_modify(|paid_slot| *paid_slot = Some(slot.slot));
+    fn find_paid_slot(&self, row: &Row) -> Option<Slot> {
+        row.iter_keys().find_map(|key| self.slots[&key])
+    }
+
+    fn may_be_paid(&self, row: &Row) -> bool {
+        self.has_nested_retry[&get_amount(row.unsigned.as_ref())]
+    }
+
+    fn record_part(&mut self, part: &StatementPart) {
+        for slot in part.iter_slots() {
+            for body in &slot.transfers {
+                let (transfer, mut has_row) = (body.to_unsigned_transfer(), false);
+                let transfer = transfer.as_ref();
+                for key in iter_row_keys(transfer.get_key()) {
+                    if let Some(paid_slot) = self.slots.get_mut(&key) {
+                        (*paid_slot, has_row) = (Some(slot.slot), true);
+                    }
+                }
+                if !has_row && may_be_nested_retry(transfer.get_key()) {
+                    (self.has_nested_retry.entry(get_amount(transfer)))
+                        .and_modify(|has_retry| *has_retry = true);
+                }
             }
         }
     }
 }
 
-/// Returns the indices of the `rows` whose cancellation is proved.
-async fn find_cancelled_rows(
+/// Returns the status and the slot of each of `rows`, by its index, that is provably cancelled or paid.
+async fn find_decided_rows(
     client: &Client,
     rows: impl Iterator<Item = &Row>,
-) -> Result<HashSet<usize>, Error> {
-    let mut indices = HashSet::new();
+) -> Result<HashMap<usize, (PaymentStatus, Option<Slot>)>, Error> {
+    let mut decisions = HashMap::new();
     let record_result = |index, result: PaymentResult| {
-        if result.status == delmora_client::PaymentStatus::Cancelled {
-            indices.insert(index);
-        }
+        let decision = match (result.status, result.applied) {
+            (delmora_client::PaymentStatus::Cancelled, _) => (PaymentStatus::NotPaid, None),
+            (delmora_client::PaymentStatus::Finalized, Some((_, finality))) => {
+                (PaymentStatus::Paid, Some(finality.slot))
+            }
+            _ => return Ok(()),
+        };
+        decisions.insert(index, decision);
         Ok(())
     };
     (client.look_up_payments(rows.map(Row::to_payment), record_result))
         .await
-        .map(|()| indices)
+        .map(|()| decisions)
 }
 
 /// What a saved statement proves.
@@ -124,16 +150,16 @@ impl StatementReport {
         if rows.is_empty() {
             return Ok(());
         }
-        let mut paid_slots = create_paid_slots(rows.iter().map(|(row, ..)| row));
+        let mut payments = RowPayments::new(rows.iter().map(|(row, ..)| row));
         let client = network.start_client()?;
-        let cancelled_indices = match has_first_slot {
-            true => find_cancelled_rows(&client, rows.iter().map(|(row, ..)| row)).await,
-            false => Ok(HashSet::new()),
+        let decisions = match has_first_slot {
+            true => find_decided_rows(&client, rows.iter().map(|(row, ..)| row)).await,
+            false => Ok(HashMap::new()),
         };
         // A certificate that may not look the rows up can still read the statement.
-        let (cancelled_indices, result) = match cancelled_indices {
-            Err(error @ Error::Unauthorized { .. }) => (HashSet::new(), Err(error)),
-            indices => (indices?, Ok(())),
+        let (decisions, result) = match decisions {
+            Err(error @ Error::Unauthorized { .. }) => (HashMap::new(), Err(error)),
+            decisions => (decisions?, Ok(())),
         };
         let range = Range {
             from_slot: Some(client.get_configuration().get_last_version_1_slot().next()),
@@ -146,16 +172,18 @@ impl StatementReport {
             self.times.end,
         );
         while let Some(part) = reader.read_part().await? {
-            record_paid_slots(&part, &mut paid_slots);
+            payments.record_part(&part);
             end = end.max(TimeMs(part.get_next_start_ms()));
         }
         self.times.end = end;
         for (index, (row, status, slot)) in rows.iter_mut().enumerate() {
-            *slot = find_paid_slot(row, &paid_slots);
+            *slot = payments.find_paid_slot(row);
             if slot.is_some() {
                 *status = PaymentStatus::Paid;
-            } else if cancelled_indices.contains(&index) {
-                *status = PaymentStatus::NotPaid;
+            } else if let Some(decision) = decisions.get(&index) {
+                (*status, *slot) = *decision;
+            } else if payments.may_be_paid(row) {
+                *status = PaymentStatus::NotCovered;
             } else if has_first_slot && status.is_unpaid() {
                 *status = PaymentStatus::NotPaidYet;
             }
@@ -248,7 +276,7 @@ pub fn verify_statement(
     let listed_times_ms = std::ops::Range::from(time_range.unwrap_or_default());
     let (member, first_slot) = (start.range.member, start.range.from);
     let rows = load_rows(member)?;
-    let mut paid_slots = create_paid_slots(rows.iter());
+    let mut payments = RowPayments::new(rows.iter());
     let mut statement =
         StatementVerifier::for_saved_statement(start.range, listed_times_ms.clone());
     let mut coverage = Coverage {
@@ -286,7 +314,7 @@ pub fn verify_statement(
             coverage.applied_count += slot.transfers.len() as u64;
         }
         if !rows.is_empty() {
-            record_paid_slots(&part, &mut paid_slots);
+            payments.record_part(&part);
         }
         if statement.is_complete() {
             break;
@@ -319,9 +347,10 @@ pub fn verify_statement(
     let classify_row = |row: Row| {
         let deadline_ms = (row.unsigned.as_ref().get_deadline_ms(window_ms))
             .filter(|deadline_ms| row.has_party(member) && *deadline_ms < times.end.0);
-        let paid_slot = find_paid_slot(&row, &paid_slots);
+        let paid_slot = payments.find_paid_slot(&row);
         let status = match (paid_slot, deadline_ms) {
             (Some(_), _) => PaymentStatus::Paid,
+            (None, _) if payments.may_be_paid(&row) => PaymentStatus::NotCovered,
             (None, Some(_)) if times.start.0 <= configuration.get_parameters().genesis_time_ms => {
                 PaymentStatus::NotPaidInPeriod
             }

@@ -6,11 +6,14 @@ use delmora_banking::reconcile::{Comparison, reconcile_range};
 use delmora_banking::results::Summary;
 use delmora_banking::row_result::RowStatus::{AlreadyFinalized, Cancelled, Finalized, Rejected};
 use delmora_banking::submit::cancel_id;
+use delmora_client::mock::Behavior;
+use delmora_types::api::TransferStatus;
 use delmora_types::directory::EncryptionKey;
 use delmora_types::governance::Operation;
 use delmora_types::make_dated_id;
 use uuid::Uuid;
 
+use super::chains::{retry_text, start_capped};
 use super::fixture::{Fixture, HEADER, assert_counts};
 use super::*;
 
@@ -137,17 +140,57 @@ async fn a_reference_that_is_paid_under_its_dated_id_is_not_cancelled() {
     assert_counts(result, &[(Rejected, 1)]);
 }
 
-/// KB515. The id depends on a time that only the program knows.
-#[tokio::test]
-#[should_panic = "the paid reference is cancelled"]
-async fn a_reference_that_is_paid_under_the_dated_id_of_another_date_is_not_cancelled() {
+/// Returns whether `cancel` reports a reference as cancelled that is paid under the dated id of another date.
+async fn is_paid_reference_cancelled(has_history: bool) -> bool {
     let fixture = Fixture::start().await;
     pay_under_dated_id(&fixture, "INV-1").await;
+    if !has_history {
+        let behavior = Behavior::MissingHistory(fixture.mock.get_finalized_slot());
+        (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
+    }
     let summary = fixture.cancel_text(&format_file("INV-1"), 1).await.unwrap();
+    summary.counts.contains_key(&Cancelled)
+}
+
+/// KB515.
+#[tokio::test]
+async fn a_reference_that_is_paid_under_the_dated_id_of_another_date_is_not_cancelled() {
+    assert!(!is_paid_reference_cancelled(true).await);
+}
+
+/// KB515. The id depends on a time that only the program and the statement know.
+#[tokio::test]
+#[should_panic = "the paid reference is cancelled"]
+async fn a_paid_reference_is_not_cancelled_while_the_statement_is_unreadable() {
     assert!(
-        !summary.counts.contains_key(&Cancelled),
+        !is_paid_reference_cancelled(false).await,
         "the paid reference is cancelled"
     );
+}
+
+/// KB1063. The other id is paid by a retry or a renewal, or the first validator does not know it.
+#[tokio::test]
+async fn a_payment_under_another_id_is_found_through_its_chain_and_at_any_validator() {
+    for (is_retried, age) in [(true, 0), (false, 50), (false, 0)] {
+        let fixture = start_capped(4).await;
+        let dated_id = Uuid::from_bytes(make_dated_id(fixture.get_date_ms(age), "INV-9"));
+        let text = format_file(dated_id) + "R100,1,5,EUR\n";
+        if is_retried {
+            fixture.submit_text(&text, 0).await.unwrap();
+        }
+        fixture.mock.set_cap_enforcement(false).await;
+        let summary = retry_text(&fixture, &text, Some(age).filter(|age| *age > 0)).await;
+        assert_counts(summary, &[(Finalized, 2)]);
+        if !is_retried && age == 0 {
+            (fixture.mock).set_behavior(0, Behavior::FixedStatus(TransferStatus::Unknown));
+        }
+        let result = fixture.cancel_text(&format_file("INV-9"), age).await;
+        assert_counts(result, &[(Rejected, 1)]);
+        assert_invalid(
+            fixture.submit_text(&format_file("100"), 0).await,
+            "changed form",
+        );
+    }
 }
 
 /// KB516.

@@ -415,3 +415,39 @@ async fn a_new_name_is_paid_after_the_switch_without_an_explicit_migration() {
         &[(Finalized, 1)],
     );
 }
+
+/// KB1061. The switch is nine windows old, and the validators have only the last of them.
+#[tokio::test]
+async fn a_new_name_needs_no_history_long_after_the_switch() {
+    let mut fixture = Fixture::connect_mock(
+        MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(90)).await,
+    );
+    fixture.pay_text(&format!("{HEADER}A,1,1,EUR\n"), 90).await;
+    switch_to_version_4(&fixture).await;
+    fixture.mock.set_lag_ms(convert_age_to_ms(10)).await;
+    let first_slot = fixture.mock.get_finalized_slot();
+    fixture.mock.set_lag_ms(0).await;
+    migrate_member(&fixture.network, MemberId(0)).await.unwrap();
+    (0..4)
+        .for_each(|index| (fixture.mock).set_behavior(index, Behavior::MissingHistory(first_slot)));
+    fixture.network.client_config.read_timeout = Duration::from_secs(5);
+    assert_counts(
+        fixture.submit_text(&format_batch(&[2]), 0).await,
+        &[(Finalized, 1)],
+    );
+}
+
+/// KB1062. Only the migration lets the validators answer for these rows.
+#[tokio::test]
+async fn a_new_name_migrates_a_member_whose_statement_is_too_long_to_search() {
+    let mut fixture = Fixture::connect_mock(
+        MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(1)).await,
+    );
+    fixture.pay_text(&format!("{HEADER}A,1,1,EUR\n"), 0).await;
+    fixture.network.client_config.max_history_transfer_count = 0;
+    switch_to_version_4(&fixture).await;
+    assert_counts(
+        fixture.submit_text(&format_batch(&[2]), 0).await,
+        &[(Finalized, 1)],
+    );
+}

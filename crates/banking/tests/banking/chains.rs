@@ -20,7 +20,7 @@ const RENT: &str = "id,creditor_member,amount,currency\nRENT,1,5,EUR\n";
 const ENDED: delmora_banking::row_result::RowStatus = Expired { is_final: true };
 
 /// Starts a chain that refuses every payment until [`MockNetwork::set_cap_enforcement`].
-async fn start_capped(validator_count: usize) -> Fixture {
+pub async fn start_capped(validator_count: usize) -> Fixture {
     let mock = MockNetwork::start_with_cap(validator_count, 0, convert_age_to_ms(100)).await;
     mock.set_lag_ms(0).await;
     Fixture::connect_mock(mock)
@@ -30,7 +30,7 @@ fn format_file(id: [u8; 16]) -> String {
     format!("{HEADER}{},1,5,EUR\n", Uuid::from_bytes(id))
 }
 
-async fn retry_text(
+pub async fn retry_text(
     fixture: &Fixture,
     text: &str,
     previous_age: Option<u64>,
@@ -51,14 +51,14 @@ fn sign_body(fixture: &Fixture, body: &TransferBody) -> Transfer {
     .unwrap()
 }
 
-fn sign_id(fixture: &Fixture, id: [u8; 16]) -> Transfer {
+pub fn sign_id(fixture: &Fixture, id: [u8; 16]) -> Transfer {
     let rows = fixture.parse_rows(&format_file(id), 0, None);
     sign_body(fixture, &rows[0].unsigned.as_ref().to_body())
 }
 
 /// Returns a file whose payment is refused under its first id, and under the derived id that is returned too.
 /// That is a renewal's if `is_dated`, and otherwise a retry's. The cap is lifted afterwards.
-async fn start_with_refused_derived_id(is_dated: bool) -> (Fixture, String, [u8; 16]) {
+pub async fn start_with_refused_derived_id(is_dated: bool) -> (Fixture, String, [u8; 16]) {
     let fixture = start_capped(4).await;
     let id = match is_dated {
         true => make_dated_id(fixture.get_date_ms(50), "RENT"),
@@ -348,7 +348,6 @@ async fn a_refused_row_of_a_batch_without_a_marker_can_be_retried() {
 
 /// KB610. Release 0.5.0 left the renewal's branch open, and nothing leads from that id to the first.
 #[tokio::test]
-#[should_panic = "a paid payment is refused"]
 async fn a_signed_renewal_reports_a_retry_of_release_0_5_0() {
     let (fixture, text, renewal_id) = start_with_refused_derived_id(true).await;
     let first_id = fixture.parse_rows(&text, 0, None)[0].get_key().id;
@@ -360,6 +359,24 @@ async fn a_signed_renewal_reports_a_retry_of_release_0_5_0() {
     assert!(
         !matches!(result, Ok(Resolution::LimitExceeded(_))),
         "a paid payment is refused"
+    );
+}
+
+/// KB610. No retry can precede a refusal that the call itself has caused.
+#[tokio::test]
+async fn only_the_first_submission_of_a_refused_signed_renewal_is_final() {
+    let fixture = start_capped(4).await;
+    let id = derive_renewal_id(&make_dated_id(fixture.get_date_ms(50), "RENT"));
+    let client = fixture.network.start_client().unwrap();
+    let result = client.submit_transfer(sign_id(&fixture, id)).await;
+    assert!(
+        matches!(result, Ok(Resolution::LimitExceeded(_))),
+        "{result:?}"
+    );
+    let result = client.submit_transfer(sign_id(&fixture, id)).await;
+    assert!(
+        matches!(result, Err(Error::Indeterminate { .. })),
+        "{result:?}"
     );
 }
 
@@ -432,4 +449,13 @@ async fn a_false_unknown_beside_slow_validators_does_not_let_a_file_with_a_confl
         fixture.list_paid_amounts().await == [5],
         "a row beside the conflict is paid"
     );
+}
+
+/// KB45. To the command, this equals the case above without its conflict, and the failover promise covers it.
+#[tokio::test]
+async fn a_file_is_paid_while_only_one_listed_validator_answers() {
+    let fixture = Fixture::start().await;
+    (1..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::SlowLookups(0)));
+    let text = format!("{HEADER}RENT,1,6,EUR\nFEE,1,7,EUR\n");
+    assert_counts(fixture.submit_text(&text, 5).await, &[(Finalized, 2)]);
 }

@@ -15,6 +15,7 @@ use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{
     SavedFileKind, StatementReport, confirm_outcomes_roots, verify_receipts, verify_statement,
 };
+use delmora_client::mock::Behavior;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{FinalizedBlock, Signature, Slot, TransferBody};
 use tempfile::NamedTempFile;
@@ -505,21 +506,35 @@ async fn a_receipt_is_reported_as_provisional_until_its_file_has_an_anchor() {
     assert_eq!(verify_file().provisional_count, 0);
 }
 
-/// KB12. A writer that is killed before a quorum has executed the slot has no other proof to save.
-#[tokio::test]
-#[should_panic = "a change of the set voids the receipt"]
-async fn the_first_receipt_of_a_payment_outlasts_its_validator_set() {
+/// Pays a row, and returns how many receipts are provisional when the command reports it.
+async fn count_provisional_receipts(behavior: Behavior) -> u64 {
     let mut fixture = super::fixture::Fixture::connect_mock(MockNetwork::start(4).await);
+    (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("receipts.jsonl");
     fixture.paths.receipts = Some(path.clone());
-    // The command reports the row as paid here, and is killed before it appends the anchors.
     let text = format!("{}A,1,5,EUR\n", super::fixture::HEADER);
     fixture.submit_text(&text, 0).await.unwrap();
     let report = verify_receipts(&fixture.network.verifier, &path, None).unwrap();
     assert_eq!(report.transfer_count, 1);
+    report.provisional_count
+}
+
+/// KB12.
+#[tokio::test]
+async fn a_row_is_reported_only_once_its_receipt_has_the_votes_of_a_quorum() {
+    assert_eq!(
+        count_provisional_receipts(Behavior::QuorumSlotProofs).await,
+        0
+    );
+}
+
+/// KB12. No quorum's votes follow the receipt, as in a halt, so there is no other proof to save.
+#[tokio::test]
+#[should_panic = "a change of the set voids the receipt"]
+async fn the_first_receipt_of_a_payment_outlasts_its_validator_set() {
     assert!(
-        report.provisional_count == 0,
+        count_provisional_receipts(Behavior::Honest).await == 0,
         "a change of the set voids the receipt"
     );
 }

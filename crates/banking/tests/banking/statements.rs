@@ -11,8 +11,9 @@ use delmora_banking::time::TimeMs;
 use delmora_banking::verify::PaymentStatus::*;
 use delmora_banking::verify::{StatementReport, confirm_saved_slots, verify_statement};
 use delmora_client::mock::Behavior;
-use delmora_types::{Signature, Slot};
+use delmora_types::{Signature, Slot, derive_retry_id};
 
+use super::chains::{sign_id, start_with_refused_derived_id};
 use super::fixture::Fixture;
 use super::settlement::{HEADER, finalize_rows};
 use super::*;
@@ -444,4 +445,45 @@ async fn a_start_frame_with_the_proof_of_a_later_slot_is_refused() {
     let expected = read_times().await.unwrap();
     mock.set_behavior(0, Behavior::LateStartProofs);
     assert_eq!(read_times().await, Ok(expected));
+}
+
+/// KB1060 and KB610. Release 0.5.0 has paid the first row under a retry of its refused retry.
+#[tokio::test]
+async fn a_row_that_was_paid_under_the_retry_of_a_retry_is_neither_unpaid_nor_missing() {
+    let (fixture, text, retry_id) = start_with_refused_derived_id(false).await;
+    let (network, mock, text) = (&fixture.network, &fixture.mock, text + "OTHER,1,6,EUR\n");
+    let earlier = export_text(network, Range::default(), ExportFormat::JsonLines).await;
+    // Ordinary payments with the row's amount do not displace it in a comparison.
+    let ids = [[2; 16], [3; 16], derive_retry_id(&retry_id, 1), [4; 16]];
+    for id in ids {
+        mock.finalize_transfers(&[sign_id(&fixture, id)]).await;
+    }
+    let later = export_text(network, Range::default(), ExportFormat::JsonLines).await;
+    let rows = fixture.parse_rows(&text, 50, None);
+    let list_statuses =
+        |report: &StatementReport| Vec::from_iter(report.rows.iter().map(|row| row.1));
+    let report = verify_text(mock, &later, &rows).unwrap();
+    assert_eq!(list_statuses(&report), [NotCovered, NotPaidInPeriod]);
+    for statement in [earlier, later] {
+        // Only under the retry's date does a lookup confirm the row.
+        for (age, expected) in [(50, [NotCovered, NotPaidYet]), (0, [Paid, NotCovered])] {
+            let rows = fixture.parse_rows(&text, age, None);
+            let mut report = verify_text(mock, &statement, &rows).unwrap();
+            report.extend_to_current_slot(network).await.unwrap();
+            assert_eq!(list_statuses(&report), expected);
+        }
+    }
+
+    let (file, mut output) = (fixture.parse_file(&text, 0, None), Vec::new());
+    let configuration = network.get_configuration();
+    let comparison = Comparison::new(&configuration, &file, MemberId(0), false, &mut output);
+    let result = reconcile_member(network, MemberId(0), Range::default(), comparison.ok()).await;
+    let counts = result.unwrap().comparison.unwrap();
+    assert_eq!((counts.different, counts.missing, counts.extra), (1, 1, 3));
+    let output = String::from_utf8(output).unwrap();
+    let line = output.lines().find(|line| line.starts_with("different"));
+    assert!(
+        line.unwrap()
+            .contains(&uuid::Uuid::from_bytes(ids[2]).to_string())
+    );
 }

@@ -1,5 +1,5 @@
 //! The path of a submission. Most go to the validators and back. The others get a *review*: before they
-//! are sent under protocol version 3, after `unmigrated`, or if the debtor's history decides the answer.
+//! are sent under protocol version 3 or as a signed renewal, after `unmigrated`, or if the debtor's history decides the answer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,6 +44,34 @@ impl<F: Callback> Caller<F> {
             has_unique_id: identity.has_unique_ids,
             ..(&attempt.transfer).into()
         })
+    }
+
+    /// Returns whether `attempt` pays under a derived id, and nothing names the payment's first id.
+    fn lacks_first_id(&self, attempt: &Attempt) -> bool {
+        let transfer = attempt.transfer.as_ref();
+        self.query.is_none()
+            && transfer.get_key().get_kind() == IdKind::Reserved
+            && !transfer.is_marker()
+    }
+
+    /// Returns the caller that gets an open result in place of `LimitExceeded`.
+    fn distrust_refusal(self) -> Caller {
+        let callback = move |attempt, result: PaymentResult| {
+            let result = match result.status {
+                PaymentStatus::LimitExceeded => PaymentResult {
+                    status: PaymentStatus::Indeterminate,
+                    reason: "this renewal or retry may have been refused before this call, and a retry may have paid it since; look it up, retry it or cancel it under the payment's first id".into(),
+                    ..result
+                },
+                _ => result,
+            };
+            (self.callback)(attempt, result)
+        };
+        Caller {
+            query: self.query,
+            callback: Box::new(callback),
+            permit: self.permit,
+        }
     }
 
     fn into_boxed(self) -> Caller {
@@ -122,7 +150,9 @@ impl Submissions {
     /// Sends `attempt` once that cannot pay its id twice.
     pub fn submit_attempt(self: &Arc<Self>, attempt: Attempt, caller: Caller<impl Callback>) {
         let is_safe = |configuration: &_| self.is_safe_to_send(&attempt.transfer, configuration);
-        if self.identity.pool.verifier.with_configuration(is_safe) {
+        if self.identity.pool.verifier.with_configuration(is_safe)
+            && !caller.lacks_first_id(&attempt)
+        {
             self.send_attempt((attempt, caller));
         } else {
             self.queue_review((attempt, caller.into_boxed()), None);
@@ -266,8 +296,34 @@ impl Submissions {
         }
     }
 
+    /// Release 0.5.0 retried a refused renewal under the first id, which a derived id does not reveal. So the
+    /// refusal of a derived id is final only if it follows the call.
+    async fn check_earlier_refusals(&self, submissions: Vec<Submission>) -> Vec<Submission> {
+        let (derived, mut others): (Vec<_>, Vec<_>) =
+            (submissions.into_iter()).partition(|(attempt, caller)| caller.lacks_first_id(attempt));
+        if derived.is_empty() {
+            return others;
+        }
+        let keys = Vec::from_iter(
+            (derived.iter()).map(|(attempt, _)| attempt.transfer.as_ref().get_key()),
+        );
+        let uses = timeout(
+            self.submit_timeout / 2,
+            self.identity.look_up_markers(&keys),
+        )
+        .await;
+        for (index, (attempt, caller)) in derived.into_iter().enumerate() {
+            others.push(match &uses {
+                Ok(Ok(uses)) if uses[index].is_none() => (attempt, caller),
+                _ => (attempt, caller.distrust_refusal()),
+            });
+        }
+        others
+    }
+
     /// Sends each of `submissions` whose id is unused, and decides the others.
-    async fn review_unsent(self: &Arc<Self>, member: MemberId, mut submissions: Vec<Submission>) {
+    async fn review_unsent(self: &Arc<Self>, member: MemberId, submissions: Vec<Submission>) {
+        let mut submissions = self.check_earlier_refusals(submissions).await;
         let Some(submitted_at) = submissions
             .iter()
             .map(|(attempt, _)| attempt.submitted_at)

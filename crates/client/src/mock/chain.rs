@@ -13,9 +13,9 @@ use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
     ChainProof, Checkpoint, CommitCertificate, Configuration, ExecutionProof, FinalizedBlock, Hash,
-    Manifest, Outcome, ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex,
-    View, build_attestation_message, build_checkpoint_message, build_commit_message,
-    build_execution_message,
+    Manifest, Outcome, ReceiptBuilder, Slot, SlotProof, StatementTree, Transfer, TransferKey,
+    ValidatorIndex, View, build_attestation_message, build_checkpoint_message,
+    build_commit_message, build_execution_message,
 };
 use parking_lot::Mutex;
 
@@ -224,13 +224,12 @@ impl Chain {
     }
 }
 
-/// Returns a `finalized` result for every transfer of `finalized`, with the execution votes of a quorum or of `f + 1`.
-pub(super) fn build_results(
+pub(super) fn prove_slot(
     keys: &DealtNetwork,
     finalized: &FinalizedBlock,
     has_quorum: bool,
-) -> Vec<TransferResult> {
-    let (builder, mut slot_proof) = (ReceiptBuilder::new(finalized), keys.prove_slot(finalized));
+) -> Arc<SlotProof> {
+    let mut slot_proof = keys.prove_slot(finalized);
     if let ExecutionProof::Votes { signatures, .. } = &mut Arc::make_mut(&mut slot_proof).execution
         && has_quorum
     {
@@ -240,6 +239,19 @@ pub(super) fn build_results(
             build_execution_message(&network_id, link.slot, &block_hash, &link.chain_hash);
         *signatures = keys.sign_message(&message, keys.genesis.get_quorum());
     }
+    slot_proof
+}
+
+/// Returns a `finalized` result for every transfer of `finalized`, with the execution votes of a quorum or of `f + 1`.
+pub(super) fn build_results(
+    keys: &DealtNetwork,
+    finalized: &FinalizedBlock,
+    has_quorum: bool,
+) -> Vec<TransferResult> {
+    let (builder, slot_proof) = (
+        ReceiptBuilder::new(finalized),
+        prove_slot(keys, finalized, has_quorum),
+    );
     let results = finalized
         .block
         .iter_transfers()

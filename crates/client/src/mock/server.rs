@@ -20,6 +20,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::chain::prove_slot;
 use super::validator::{Behavior, Body, POLL_INTERVAL, Validator};
 
 impl Validator {
@@ -63,6 +64,13 @@ impl Validator {
             _ if behavior == Behavior::Unavailable => Err(StatusCode::SERVICE_UNAVAILABLE),
             path if behavior == Behavior::ForbiddenBlocks && path.starts_with("/v1/blocks") => {
                 Err(StatusCode::FORBIDDEN)
+            }
+            path if let Behavior::MissingHistory(first_slot) = behavior
+                && (path.strip_prefix("/v1/checkpoints/"))
+                    .map_or(get_parameter("from"), |slot| slot.parse().ok())
+                    .is_some_and(|slot| slot < first_slot.0) =>
+            {
+                Err(StatusCode::SERVICE_UNAVAILABLE)
             }
             "/v1/transfers" if matches!(behavior, Behavior::UnprovedCoverage { .. }) => {
                 Err(StatusCode::TOO_MANY_REQUESTS)
@@ -123,8 +131,10 @@ impl Validator {
                     Behavior::FirstSlotProofs => Ok(Slot(1)),
                     _ => slot.trim_end_matches("/proof").parse().map(Slot),
                 };
+                let has_quorum = behavior == Behavior::QuorumSlotProofs;
                 self.get_block(slot.expect("the client sends a slot"), behavior)
-                    .and_then(|block| borsh::to_vec(&self.chain.keys.prove_slot(&block)).ok())
+                    .map(|block| prove_slot(&self.chain.keys, &block, has_quorum))
+                    .and_then(|proof| borsh::to_vec(&proof).ok())
                     .ok_or(StatusCode::NOT_FOUND)
             }
             "/v1/blocks" => {

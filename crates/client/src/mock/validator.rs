@@ -32,6 +32,8 @@ pub enum Behavior {
     Delayed(Duration),
     /// Follows the API, but has not read the slots that its state sync skipped.
     SkippedSlots,
+    /// Follows the API, but serves no anchor and no statement from before this slot.
+    MissingHistory(Slot),
     /// Streams blocks that commit to another configuration, and no chain proof.
     FalseConfigurations,
     /// Serves no proof of a configuration, and follows the API otherwise.
@@ -40,6 +42,8 @@ pub enum Behavior {
     OmittedSlotProofs,
     /// Answers each request for a slot's proof with that of slot 1.
     FirstSlotProofs,
+    /// Answers each request for a slot's proof with the execution votes of a quorum.
+    QuorumSlotProofs,
     /// Keeps its sockets open and answers nothing.
     Silent,
     /// Answers every request with 503.
