@@ -313,17 +313,22 @@ SLEEPING_CALLS = {
         transfer = SlowTransfer(debtor_member=0, creditor_member=1, amount_minor=1, currency="EUR")
         call_module = lambda: network.sign_transfers([transfer])
     """,
+    "id": """
+        import uuid
+
+        class SlowId(uuid.UUID):
+            def __getattribute__(self, name):
+                time.sleep(0.002)
+                return super().__getattribute__(name)
+
+        call_module = delmora.Transfer(
+            debtor_member=0, creditor_member=1, amount_minor=1, currency="EUR", id=SlowId(int=1)
+        ).encode
+    """,
 }
 
 
-class AbortError(Exception):
-    """The exit of the interpreter unwound a thread through Rust."""
-
-
-ABORTS = pytest.mark.xfail(sys.version_info < (3, 14), reason="KB523", raises=AbortError, strict=True)
-
-
-@pytest.mark.parametrize("name", ["mapping", "collection", pytest.param("attribute", marks=ABORTS)])
+@pytest.mark.parametrize("name", list(SLEEPING_CALLS))
 def test_exit_is_clean_while_a_daemon_thread_runs_user_code_for_a_call(start_script, name):
     """KB523."""
     source = """
@@ -343,8 +348,6 @@ def test_exit_is_clean_while_a_daemon_thread_runs_user_code_for_a_call(start_scr
     source = textwrap.dedent(SLEEPING_CALLS[name]) + textwrap.dedent(source)
     processes = [start_script(source) for _ in range(4)]
     results = [(*process.communicate(timeout=120), process.returncode) for process in processes]
-    if any(status == -signal.SIGABRT and "exception not rethrown" in errors for _, errors, status in results):
-        raise AbortError(results)
     assert results == [("", "", 0)] * 4
 
 

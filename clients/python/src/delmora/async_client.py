@@ -10,14 +10,14 @@ from uuid import UUID
 
 from . import _native
 from ._native import Pkcs11Key, SignedTransfer
-from .daemon_threads import select_keys
+from .daemon_threads import convert_id, select_keys
 from .errors import UnavailableError
 from .follower import AsyncFollower
 from .genesis import Configuration, Genesis
 from .receipt_file import append_receipts
 from .records import Block, Proof, Result, StatementPart
 from .tasks import AsyncioWaiter, Waiter
-from .transfer import Transfer
+from .transfer import Transfer, convert_transfers
 
 
 @dataclass(frozen=True)
@@ -101,7 +101,7 @@ class AsyncClient:
         `expires_at_ms`, one for all ids or one for each, is the signed value. It lets validators prove that this
         attempt is EXPIRED, and makes a use of the id before its date a DUPLICATE.
         """
-        ids = list(ids)
+        ids = list(map(convert_id, ids))
         expiries_ms = [expires_at_ms] * len(ids) if isinstance(expires_at_ms, int) else list(expires_at_ms or ())
         if expires_at_ms is not None and len(expiries_ms) != len(ids):
             raise ValueError(f"expires_at_ms has {len(expiries_ms)} items, expected one for each of {len(ids)} ids")
@@ -109,7 +109,7 @@ class AsyncClient:
 
     async def check_transfers(self, transfers: Iterable[Transfer]) -> list[Result]:
         """Look up each transfer and its renewal, and compare the content. Nothing is submitted."""
-        return await self._waiter.run_task(self._client.check_transfers(list(transfers)))
+        return await self._waiter.run_task(self._client.check_transfers(convert_transfers(transfers)))
 
     async def renew_transfers(
         self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes | Pkcs11Key]
@@ -119,7 +119,7 @@ class AsyncClient:
         Any other transfer gets the result that prevents that. A dated id whose range has ended is replaced by one that
         is derived from it. Repeating the call with the same `transfers` never pays twice.
         """
-        transfers = list(transfers)
+        transfers = convert_transfers(transfers)
         keys = select_keys(secret_keys, (transfer.debtor_member for transfer in transfers))
         return await self._waiter.run_task(self._client.renew_transfers(transfers, expires_at_ms, keys))
 
@@ -130,8 +130,8 @@ class AsyncClient:
         A gateway pays some UETRs under other ids. So for a member with one, an unused id stays INDETERMINATE
         unless the client's `has_ledger_ids` states that `ids` are those that were signed.
         """
-        keys = select_keys(self._secret_keys, [debtor_member])
-        return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, list(ids), keys))
+        ids, keys = list(map(convert_id, ids)), select_keys(self._secret_keys, [debtor_member])
+        return await self._waiter.run_task(self._client.cancel_transfers(debtor_member, ids, keys))
 
     async def migrate_member(self, member: int) -> None:
         """Import the ids that `member` used before protocol version 4. The client needs its key.

@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Mapping
+from uuid import UUID
 
 from ._native import Pkcs11Key
 
@@ -24,6 +25,11 @@ def select_keys(
     if type(secret_keys) is dict:
         return secret_keys
     return {member: secret_keys[member] for member in set(members) if member in secret_keys}
+
+
+def convert_id(value: UUID) -> UUID:
+    """Return `value` as a plain `UUID`, since the attributes of a subclass can be bytecode. Other types are kept."""
+    return UUID(int=value.int) if type(value) is not UUID and isinstance(value, UUID) else value
 
 
 def stop_automatic_collection() -> None:

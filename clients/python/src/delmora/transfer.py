@@ -1,13 +1,13 @@
 """Transfers, their ids and deadlines, and signing."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from datetime import UTC, date, datetime, timedelta
 from uuid import UUID
 
 from . import _native
 from ._native import Pkcs11Key, SignedTransfer
-from .daemon_threads import select_keys
+from .daemon_threads import convert_id, select_keys
 from .genesis import Genesis
 
 UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
@@ -30,18 +30,29 @@ class Transfer:
 
     def encode(self) -> bytes:
         """Return the signed form of the body, or raise ValueError that names the invalid field."""
-        return _native.encode_body(self)
+        return _native.encode_body(convert_transfers([self])[0])
 
     def sign(self, genesis: Genesis, secret_key: bytes | Pkcs11Key) -> SignedTransfer:
         """Sign with the debtor's 32-byte Ed25519 seed or token. The transfer needs `expires_at_ms` or a UUIDv7 id."""
         return sign_transfers(genesis, [self], {self.debtor_member: secret_key})[0]
 
 
+def convert_transfers(transfers: Iterable[Transfer]) -> list[Transfer]:
+    """Return `transfers` as plain `Transfer`s, so that no bytecode of a subclass runs below a native frame."""
+
+    def copy_transfer(transfer: Transfer) -> Transfer:
+        values = {item.name: getattr(transfer, item.name) for item in fields(Transfer)}
+        values["id"] = convert_id(values["id"])
+        return Transfer(**values)
+
+    return [item if type(item) is Transfer and type(item.id) is UUID else copy_transfer(item) for item in transfers]
+
+
 def sign_transfers(
     genesis: Genesis, transfers: Iterable[Transfer], secret_keys: Mapping[int, bytes | Pkcs11Key]
 ) -> list[SignedTransfer]:
     """Like `Transfer.sign` for each transfer, with one signature for up to 128 transfers of a debtor."""
-    transfers = list(transfers)
+    transfers = convert_transfers(transfers)
     keys = select_keys(secret_keys, (transfer.debtor_member for transfer in transfers))
     return _native.sign_transfers(genesis, transfers, keys)
 
