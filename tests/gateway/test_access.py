@@ -1,6 +1,7 @@
 """Who may use a gateway."""
 
 import http.client
+import os
 import signal
 import socket
 import ssl
@@ -11,8 +12,9 @@ from pathlib import Path
 import pytest
 
 from iso_messages import Payment, build_pacs008
-from known_bugs import KnownBugError, assert_result
-from network import BINARY, WAIT_TIMEOUT_S, Network, send_request, wait_until
+from network import BINARY, WAIT_TIMEOUT_S, Network, Server, send_request, wait_until
+
+OTHER_USER_ID = 54_321
 
 
 def create_certificate(directory: Path, name: str, issuer: str | None = None) -> None:
@@ -128,7 +130,33 @@ def test_a_large_body_is_refused_before_it_is_read(shared_network: Network) -> N
     assert connection.getresponse().status == 413
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB529: without tls, every local program can pay")
-def test_a_local_program_without_credentials_is_refused(shared_network: Network) -> None:
-    status = send_request(f"{shared_network.gateways[0].url}/incoming?after=0&timeout_ms=0")[0]
-    assert_result(401 if status == 403 else status, 401, 200)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can open a socket as another user")
+def test_a_local_program_without_credentials_is_refused(network: Network) -> None:
+    """KB529."""
+    message = build_pacs008(Payment())
+
+    def send_as_other_user(gateway: Server, method: str, path: str) -> int:
+        os.seteuid(OTHER_USER_ID)
+        try:
+            stream = socket.socket()
+        finally:
+            os.seteuid(0)
+        connection = http.client.HTTPConnection(gateway.url.removeprefix("http://"))
+        with stream:
+            stream.connect((connection.host, connection.port))
+            connection.sock = stream
+            connection.request(method, path, message if method == "POST" else None)
+            return connection.getresponse().status
+
+    requests = [("POST", "/payments"), ("POST", "/cancellations"), ("GET", "/incoming?after=0&timeout_ms=0")]
+    assert [send_as_other_user(network.gateways[0], *request) for request in requests] == [403] * 3
+    wait_until(lambda: send_as_other_user(network.gateways[0], "GET", "/readyz") == 200, "any user gets /readyz")
+    assert network.read_statement(0) == []
+    gateway = network.add_gateway(0, allowed_user_ids=f"[{OTHER_USER_ID}]")
+    assert [send_as_other_user(gateway, *request) for request in requests] == [200] * 3
+
+
+def test_a_user_outside_allowed_user_ids_is_refused(shared_network: Network) -> None:
+    url = shared_network.add_gateway(0, allowed_user_ids=f"[{os.geteuid() + 1}]").url
+    status, content = send_request(f"{url}/incoming?after=0&timeout_ms=0")
+    assert status == 403 and f"the user {os.geteuid()} ".encode() in content

@@ -258,11 +258,25 @@ def test_partial_returns_that_meet_at_two_gateways_are_both_paid(bank: Bank) -> 
         assert list(executor.map(post_message, bank.urls, messages)) == [[PAID] * 1000] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB836: a permanent id cannot hold an alias")
-def test_the_uetr_of_a_recognized_resend_pays_no_other_content(shared_network: Network) -> None:
+@pytest.mark.parametrize(
+    "has_transaction_id",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=KnownBugError, reason="KB836: a payment without claims reads no alias"
+            ),
+        ),
+    ],
+)
+def test_the_uetr_of_a_recognized_resend_pays_no_other_content(
+    shared_network: Network, has_transaction_id: bool
+) -> None:
     bank, uetr = Bank(shared_network, [shared_network.gateways[0].url]), generate_uetr()
-    forms = [write_transfer(None, "TX-1"), write_transfer(uetr, "TX-1"), write_transfer(uetr, "TX-1", amount="2.00")]
-    assert_result(bank.send_each(*forms), [PAID, PAID, "RJCT AM05"], [PAID] * 3)
+    forms = [write_transfer(None, uetr[:8]), write_transfer(uetr, uetr[:8])]
+    forms += [write_transfer(uetr, uetr[:8] if has_transaction_id else None, amount="2.00"), forms[1]]
+    assert_result(bank.send_each(*forms), [PAID, PAID, "RJCT AM05", PAID], [PAID] * 3 + ["RJCT AM05"])
 
 
 @pytest.mark.parametrize("batch_size", [200, 50, 1])
@@ -276,6 +290,14 @@ def test_many_partial_returns_of_one_payment_are_paid_within_the_timeout(bank: B
     assert statuses == [[PAID] * batch_size] * len(messages)
     assert bank.send_each(returns[200], returns[199]) == ["RJCT AM05", PAID]
     assert bank.list_new_amounts() == [100] * 200
+
+
+def test_partial_returns_of_one_payment_take_few_slots(network: Network) -> None:
+    """Eight slots are 2 s. A loaded machine adds only empty ones between the rounds, so those do not count."""
+    url, uetr = network.gateways[0].url, generate_uetr()
+    returns = [write_return(uetr, f"R{number}", "1.00", "20.00") for number in range(20)]
+    assert post_message(url, write_message(*returns)) == [PAID] * 20
+    assert 2 <= network.count_used_slots() <= 8
 
 
 def test_a_return_counts_one_that_was_recognized_as_a_resend(bank: Bank) -> None:

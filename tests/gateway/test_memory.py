@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from iso_messages import NAMESPACE_PREFIX, Payment, build_pacs008, generate_uetr, parse_document, post_message
-from network import WAIT_TIMEOUT_S, Network, Server, send_request
+from network import WAIT_TIMEOUT_S, Network, Server, fetch_body, send_request
+from plain_messages import wrap_text, write_message, write_return
 
 MAX_MEMORY_BYTES = 1 << 30
 FUZZ_REQUEST_COUNT = int(os.environ.get("GATEWAY_FUZZ_REQUEST_COUNT", "1500"))
@@ -65,6 +66,21 @@ def test_concurrent_large_messages_share_a_budget(shared_network: Network, name:
     expected = 200 if name == "shared" else 400
     assert expected in statuses and statuses <= {expected, 503, None}
     check_gateway(gateway)
+
+
+@pytest.mark.parametrize("shared_name", ["OrgnlUETR", "OrgnlTxId"])
+def test_the_memory_of_returns_that_share_one_identifier_is_linear(network: Network, shared_name: str) -> None:
+    """KB1070."""
+    gateway, uetr, count = network.add_gateway(0, payment_timeout_ms="80000"), generate_uetr(), 4_000
+    identifiers = [
+        (uetr, f"T{number}") if shared_name == "OrgnlUETR" else (generate_uetr(), "T") for number in range(count)
+    ]
+    returns = [
+        write_return(original, f"R{number}", "1", str(count), wrap_text("OrgnlTxId", transaction_id))
+        for number, (original, transaction_id) in enumerate(identifiers)
+    ]
+    assert fetch_body(f"{gateway.url}/payments", write_message(*returns)).count(b"<TxSts>ACSC") == count
+    assert gateway.read_peak_memory_bytes() < MAX_MEMORY_BYTES * count // 10_000
 
 
 def mutate_bytes(data: bytes, generator: random.Random) -> bytes:

@@ -19,6 +19,8 @@ pub struct GatewayConfig {
     pub client_config_file: PathBuf,
     /// The address of the HTTP server. Without `tls` it must be a loopback address.
     pub listen: SocketAddr,
+    /// Without `tls`, the users whose programs may use the gateway. The default is its own, who can read its keys.
+    pub allowed_user_ids: Option<Vec<u32>>,
     /// The files of the member's keys in the directory, also the earlier ones.
     pub decryption_key_files: Vec<PathBuf>,
     /// The member's keys in the directory whose files no longer exist. Their payments are delivered without details.
@@ -96,6 +98,10 @@ impl GatewayConfig {
             self.listen
         );
         ensure!(
+            self.tls.is_none() || self.allowed_user_ids.is_none(),
+            "allowed_user_ids has no effect with tls, where the certificate admits a client; remove one of them"
+        );
+        ensure!(
             PAYMENT_TIMEOUTS_MS.contains(&self.payment_timeout_ms),
             "payment_timeout_ms is {}, expected {PAYMENT_TIMEOUTS_MS:?}",
             self.payment_timeout_ms
@@ -105,6 +111,14 @@ impl GatewayConfig {
             "decryption_key_files is empty; `delmora keygen encryption` creates a key"
         );
         Ok(())
+    }
+
+    /// Returns whether a program of `user_id` may use a gateway without `tls`.
+    pub(crate) fn is_user_allowed(&self, user_id: u32) -> bool {
+        match &self.allowed_user_ids {
+            Some(user_ids) => user_ids.contains(&user_id),
+            None => user_id == rustix::process::geteuid().as_raw(),
+        }
     }
 
     /// Returns `payment_timeout_ms`.

@@ -19,6 +19,7 @@ use crate::date_markers::IdKinds;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
 use crate::open_bytes::MAX_OPEN_BYTES;
+use crate::payments::alias_lookups::AliasLookups;
 use crate::payments::detached::DetachedPayments;
 use crate::payments::open_claims::OpenClaims;
 use crate::statement_reader::StatementReader;
@@ -60,6 +61,7 @@ pub struct Gateway {
     pub(crate) key_ring: KeyRing,
     pub(crate) id_kinds: IdKinds,
     pub(crate) open_claims: OpenClaims,
+    pub(crate) alias_lookups: AliasLookups,
     pub(crate) detached_payments: DetachedPayments,
     pub(crate) statement: StatementReader,
     pub(crate) open_bytes: Arc<Semaphore>,
@@ -95,6 +97,7 @@ impl Gateway {
             key_ring: KeyRing::new(member_key.id, keys, config.lost_encryption_keys.clone()),
             id_kinds: IdKinds::default(),
             open_claims: OpenClaims::default(),
+            alias_lookups: AliasLookups::default(),
             detached_payments: DetachedPayments::default(),
             statement: StatementReader::new(client.clone(), member_key.id),
             open_bytes: Arc::new(Semaphore::new(MAX_OPEN_BYTES)),

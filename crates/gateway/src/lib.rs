@@ -14,6 +14,7 @@ mod http_error;
 mod id_kinds;
 mod instruction;
 mod json;
+mod local_user;
 mod open_bytes;
 mod payments;
 mod reports;

@@ -37,6 +37,7 @@ use crate::statuses::{
 };
 use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
+pub(crate) mod alias_lookups;
 mod aliases;
 mod candidate;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! The listener, and who may use it: a client with a certificate, or else a program on this machine.
+//! The listener, and who may use it: a client with a certificate, or else an allowed user of this machine.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -20,9 +20,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
-use crate::config::TlsFiles;
+use crate::config::{GatewayConfig, TlsFiles};
 use crate::gateway::Gateway;
 use crate::http_error::HttpError;
+use crate::local_user::find_user_id;
 use crate::routes::build_router;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -107,14 +108,42 @@ fn has_loopback_host(request: &Request<Incoming>) -> bool {
     })
 }
 
+/// Who has opened a connection.
+enum Caller {
+    Certified,
+    AllowedUser,
+    /// With the reason for its refusal.
+    OtherUser(String),
+}
+
+fn identify_local_caller(config: &GatewayConfig, stream: &TcpStream, peer: SocketAddr) -> Caller {
+    match stream
+        .local_addr()
+        .and_then(|address| find_user_id(peer, address))
+    {
+        Ok(user_id) if config.is_user_allowed(user_id) => Caller::AllowedUser,
+        Ok(user_id) => Caller::OtherUser(format!(
+            "the user {user_id} may not use this gateway; add it to allowed_user_ids, or set tls"
+        )),
+        Err(error) => Caller::OtherUser(format!(
+            "without tls, the client's user must be known: {error}"
+        )),
+    }
+}
+
 /// A web page can make a browser send requests to loopback, also under a host name of its own.
-fn check_source(request: &Request<Incoming>, has_tls: bool) -> Result<(), HttpError> {
-    let detail = if request.headers().contains_key(header::ORIGIN) {
-        "the request has an Origin header, and web pages may not use the gateway"
-    } else if !has_tls && !has_loopback_host(request) {
-        "without tls, the Host header must be localhost or a loopback address"
-    } else {
-        return Ok(());
+fn check_source(request: &Request<Incoming>, caller: &Caller) -> Result<(), HttpError> {
+    let detail = match caller {
+        _ if request.headers().contains_key(header::ORIGIN) => {
+            "the request has an Origin header, and web pages may not use the gateway"
+        }
+        Caller::Certified => return Ok(()),
+        _ if !has_loopback_host(request) => {
+            "without tls, the Host header must be localhost or a loopback address"
+        }
+        // A health check often runs as a user of its own.
+        Caller::OtherUser(reason) if request.uri().path() != "/readyz" => reason,
+        _ => return Ok(()),
     };
     Err(HttpError::new(StatusCode::FORBIDDEN, detail))
 }
@@ -122,10 +151,10 @@ fn check_source(request: &Request<Incoming>, has_tls: bool) -> Result<(), HttpEr
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
-    has_tls: bool,
+    caller: Caller,
 ) {
     let service = hyper::service::service_fn(move |request: Request<Incoming>| {
-        let response = check_source(&request, has_tls).map(|()| router.clone().call(request));
+        let response = check_source(&request, &caller).map(|()| router.clone().call(request));
         async move {
             match response {
                 Ok(future) => future.await,
@@ -162,7 +191,7 @@ async fn serve_tls_connection(
         Ok(Ok((stream, Some(chain)))) => tokio::select! {
             biased;
             error = chain.wait_until_invalid() => tracing::info!("the connection of {peer} is closed: {error}"),
-            () = serve_connection(stream, router, true) => {}
+            () = serve_connection(stream, router, Caller::Certified) => {}
         },
         Ok(Ok((_, None))) => {
             tracing::info!("the TLS handshake with {peer} failed: it sent no certificate")
@@ -200,8 +229,17 @@ impl Server {
             socket.bind(address)?;
             socket.listen(4_096)
         };
+        let listener = bind_socket().with_context(|| format!("cannot listen on {address}"))?;
+        if acceptor.is_none() {
+            let find_own_user = || {
+                let address = listener.local_addr()?;
+                let stream = std::net::TcpStream::connect(address)?;
+                find_user_id(stream.local_addr()?, address)
+            };
+            find_own_user().context("this kernel does not report the user of a connection (NETLINK_SOCK_DIAG), so set tls")?;
+        }
         Ok(Self {
-            listener: bind_socket().with_context(|| format!("cannot listen on {address}"))?,
+            listener,
             gateway,
             acceptor,
         })
@@ -229,6 +267,7 @@ impl Server {
                 }
             };
             let (router, acceptor) = (router.clone(), self.acceptor.clone());
+            let gateway = self.gateway.clone();
             tokio::spawn(async move {
                 let _permit = permit;
                 _ = stream.set_nodelay(true);
@@ -237,7 +276,10 @@ impl Server {
                     Some(acceptor) => {
                         Box::pin(serve_tls_connection(acceptor, stream, peer, router)).await
                     }
-                    None => serve_connection(stream, router, false).await,
+                    None => {
+                        let caller = identify_local_caller(&gateway.config, &stream, peer);
+                        serve_connection(stream, router, caller).await
+                    }
                 }
             });
         }

@@ -7,7 +7,6 @@ use delmora_iso20022::{Agent, Message, ReasonCode, Status};
 use delmora_types::TransferBody;
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, timeout_at};
-use uuid::Uuid;
 
 use crate::details::{DetailsError, get_amount};
 use crate::directory::Directory;
@@ -116,7 +115,7 @@ impl Gateway {
                 },
             ));
         }
-        let (mut payments, mut cancelled) = (Vec::new(), Vec::new());
+        let (mut payments, mut rejections, mut rejected_ids) = (Vec::new(), Vec::new(), Vec::new());
         let visit_lookup = |position: usize, lookup| {
             statuses[indexes[position]] = match lookup {
                 Lookup::Finalized { transfer, finality } => {
@@ -126,11 +125,15 @@ impl Gateway {
                 Lookup::OtherUse { .. } => report_pending(
                     "a marker has used the id; send the payment again for its status",
                 ),
-                Lookup::Cancelled { .. } => {
-                    cancelled.push((indexes[position], keys[position].id));
+                Lookup::Cancelled { .. } | Lookup::LimitExceeded { .. } => {
+                    let status = match lookup {
+                        Lookup::Cancelled { .. } => report_cancelled(),
+                        _ => report_limit_exceeded(),
+                    };
+                    rejections.push((indexes[position], status));
+                    rejected_ids.push(keys[position].id);
                     return Ok(());
                 }
-                Lookup::LimitExceeded { .. } => report_limit_exceeded(),
                 // The payment may be paid under another identifier or date than the request states.
                 Lookup::Expired { is_final: true } => report_pending(
                     "the id that this request names has expired unused; send the payment again for its status",
@@ -145,14 +148,11 @@ impl Gateway {
         };
         // A failure leaves the remaining statuses pending.
         _ = timeout_at(deadline, self.client.visit_lookups(&keys, visit_lookup)).await;
-        let (cancelled_indexes, ids): (Vec<_>, Vec<_>) = cancelled.into_iter().unzip();
-        if let Ok(Ok(aliases)) = timeout_at(deadline, self.look_up_aliases(&ids)).await {
-            for (index, paid_id) in cancelled_indexes.into_iter().zip(aliases) {
-                statuses[index] = paid_id.map_or_else(report_cancelled, |paid_id| {
-                    report_pending(format!(
-                        "another form of it was paid, under the id {}; send the payment again for its status",
-                        Uuid::from_bytes(paid_id).simple()
-                    ))
+        if let Ok(Ok(causes)) = timeout_at(deadline, self.explain_rejected_ids(&rejected_ids)).await
+        {
+            for ((index, status), cause) in rejections.into_iter().zip(causes) {
+                statuses[index] = cause.map_or(status, |cause| {
+                    report_pending(format!("{cause}; send the payment again for its status"))
                 });
             }
         }

@@ -45,6 +45,22 @@ pub struct Identifiers<'a> {
     pub accounts: [Option<&'a str>; 2],
 }
 
+/// Hashes of the compared values of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValuesHashes {
+    /// Of the values with their elements.
+    pub structured: Hash,
+    /// Of the values alone, since the versions of a message name and nest some elements differently. It is a stored format.
+    pub unstructured: Hash,
+}
+
+fn collect_values<'a>(element: &'a Element, values: &mut Vec<&'a str>) {
+    values.extend(Some(&*element.text).filter(|text| !text.is_empty()));
+    for child in &element.children {
+        collect_values(child, values);
+    }
+}
+
 fn has_known_children(element: &Element, element_type: Option<&ElementType>) -> bool {
     element_type.is_some_and(|parent| {
         (element.children.iter()).all(|child| parent.find_child(&child.name).is_some())
@@ -194,12 +210,21 @@ impl Message {
         pair[0] == pair[1]
     }
 
-    /// Returns a hash that all transactions share for which [`Self::has_same_values`] holds.
-    pub fn hash_values(&self, index: usize) -> Hash {
+    /// Returns hashes that all transactions share for which [`Self::has_same_values`] holds.
+    pub fn hash_values(&self, index: usize) -> ValuesHashes {
         let (mut element, mut xml) = (self.build_canonical_transaction(index), String::new());
         remove_uncompared(&mut element, GROUP_ELEMENTS.map(Some));
         element.write_xml(&mut xml);
-        Hash::compute_in_domain("delmora/v4/values", &[xml.as_bytes()])
+        let mut values = Vec::new();
+        collect_values(&element, &mut values);
+        values.sort_unstable();
+        ValuesHashes {
+            structured: Hash::compute_in_domain("delmora/v4/values", &[xml.as_bytes()]),
+            unstructured: Hash::compute_in_domain(
+                "delmora/v4/sorted-values",
+                &[values.join("\0").as_bytes()],
+            ),
+        }
     }
 
     /// Returns the text of transaction `index`, with all that it takes from its message and that is compared.

@@ -2,6 +2,7 @@
 
 use crate::element::{Element, NAMESPACE_ATTRIBUTE};
 use crate::grammar::{ElementType, GRAMMAR};
+use crate::mixed_content::{has_text_runs, unwrap_text_runs};
 use crate::namespace::{encode_namespace, is_uri};
 use crate::reader::{Limits, MAX_NODE_COUNT, NODE_BYTES, parse_xml};
 use crate::validation::validate_element;
@@ -209,13 +210,17 @@ impl Document {
         })
     }
 
-    /// Like [`Self::write_xml`], for a bank's parser. If a namespace is no URI, all are percent-encoded.
+    /// Like [`Self::write_xml`], for a bank's parser. It restores mixed content, and if a namespace is no URI, all are percent-encoded.
     pub fn write_portable_xml(&self) -> String {
-        if self.root.are_all_namespaces(is_uri) {
+        let has_only_uris = self.root.are_all_namespaces(is_uri);
+        if has_only_uris && !has_text_runs(&self.root) {
             return self.write_xml();
         }
         let mut copy = self.clone();
-        (copy.root).visit_namespaces(&mut |namespace| *namespace = encode_namespace(namespace));
+        unwrap_text_runs(&mut copy.root);
+        if !has_only_uris {
+            (copy.root).visit_namespaces(&mut |namespace| *namespace = encode_namespace(namespace));
+        }
         copy.write_xml()
     }
 

@@ -180,7 +180,11 @@ impl Element {
         output.extend(["</", &self.name, ">"]);
     }
 
+    /// An element without a name is [a run of text](crate::mixed_content).
     pub fn write_xml(&self, output: &mut String) {
+        if self.name.is_empty() {
+            return write_text(&self.text, output);
+        }
         self.write_start(output);
         self.write_end(output);
     }

@@ -11,6 +11,7 @@ mod element;
 mod error;
 mod grammar;
 mod message;
+mod mixed_content;
 mod namespace;
 mod plain;
 mod reader;
@@ -21,7 +22,7 @@ mod value_codec;
 
 pub use amount::Amount;
 pub use compact::{decode_document, encode_document};
-pub use comparison::Identifiers;
+pub use comparison::{Identifiers, ValuesHashes};
 pub use document::{Document, MessageKind};
 pub use error::{ParseError, Reason, ReasonCode};
 pub use message::{Message, PartySummary};

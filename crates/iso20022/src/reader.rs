@@ -12,6 +12,7 @@ use crate::element::{
     Element, NAMESPACE_ATTRIBUTE, SCHEMA_INSTANCE_NAMESPACE, find_invalid_character,
     trim_white_space,
 };
+use crate::mixed_content::{allows_mixed_content, wrap_text_runs};
 
 const MAX_DEPTH: usize = 40;
 /// A node takes about [`NODE_BYTES`] of memory, without its text.
@@ -19,6 +20,8 @@ pub(crate) const MAX_NODE_COUNT: usize = 2_000_000;
 pub(crate) const NODE_BYTES: usize = size_of::<Element>();
 /// A vector that grows needs its memory twice.
 const MAX_CHILD_COUNT: usize = 50_000;
+/// A run of text takes an element with a vector of attributes.
+const TEXT_RUN_NODE_COUNT: usize = 4;
 /// No element may be in these, since elements are written without prefixes.
 const RESERVED_NAMESPACES: [&str; 2] = [
     "http://www.w3.org/XML/1998/namespace",
@@ -176,10 +179,17 @@ fn check_binding(name: &str, namespace: &str) -> Result<()> {
     }
 }
 
+struct OpenElement {
+    element: Element,
+    /// The index in [`TreeBuilder::namespaces`].
+    namespace_index: usize,
+    /// If it may have mixed content, the bytes of its text before each child.
+    text_offsets: Option<Vec<usize>>,
+}
+
 struct TreeBuilder {
     limits: Limits,
-    /// Each open element, with the index of its namespace in `namespaces`.
-    open_elements: Vec<(Element, usize)>,
+    open_elements: Vec<OpenElement>,
     namespaces: Vec<String>,
     root: Option<Element>,
     node_count: usize,
@@ -189,7 +199,7 @@ impl TreeBuilder {
     /// Returns whether the next element is content of `SplmtryData/Envlp`.
     fn is_in_supplement(&self) -> bool {
         (self.open_elements.windows(2))
-            .any(|pair| pair[0].0.name == "SplmtryData" && pair[1].0.name == "Envlp")
+            .any(|pair| pair[0].element.name == "SplmtryData" && pair[1].element.name == "Envlp")
     }
 
     fn open_element(&mut self, start: &BytesStart<'_>, resolver: &NamespaceResolver) -> Result<()> {
@@ -206,10 +216,10 @@ impl TreeBuilder {
             ..Element::default()
         };
         match self.open_elements.last() {
-            Some((parent, _)) if parent.children.len() >= MAX_CHILD_COUNT => {
+            Some(parent) if parent.element.children.len() >= MAX_CHILD_COUNT => {
                 return Err(format!("an element has more than {MAX_CHILD_COUNT} children").into());
             }
-            Some(&(_, index)) => self.namespaces.truncate(index + 1),
+            Some(parent) => self.namespaces.truncate(parent.namespace_index + 1),
             None => {}
         }
         if self
@@ -244,30 +254,46 @@ impl TreeBuilder {
                 true => 1 + (value.len() + key.len()) / (NODE_BYTES / 2),
                 false => 1,
             };
-        self.node_count += 1 + element.attributes.iter().map(count_nodes).sum::<usize>();
-        let limit = limits.max_node_count;
-        if self.node_count > limit {
-            return Err(format!("there are more than {limit} elements and attributes").into());
-        }
-        self.open_elements.push((element, namespace_index));
+        self.add_nodes(1 + element.attributes.iter().map(count_nodes).sum::<usize>())?;
+        let may_be_mixed = allows_mixed_content(&element.name) && self.is_in_supplement();
+        self.open_elements.push(OpenElement {
+            element,
+            namespace_index,
+            text_offsets: may_be_mixed.then(Vec::new),
+        });
         Ok(())
+    }
+
+    fn add_nodes(&mut self, count: usize) -> Result<()> {
+        self.node_count += count;
+        match self.limits.max_node_count {
+            limit if self.node_count > limit => {
+                Err(format!("there are more than {limit} elements and attributes").into())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether `text` is white space that cannot be part of a value.
     fn is_indentation(&self, text: &str) -> bool {
-        (self.open_elements.last()).is_none_or(|(element, _)| !element.children.is_empty())
+        (self.open_elements.last())
+            .is_none_or(|open| !open.element.children.is_empty() && open.text_offsets.is_none())
             && trim_white_space(text).is_empty()
     }
 
     fn append_text(&mut self, text: &str) -> Result<()> {
-        let (element, _) =
+        let open =
             (self.open_elements.last_mut()).ok_or("there is text outside the root element")?;
-        element.text.push_str(text);
+        open.element.text.push_str(text);
         Ok(())
     }
 
     fn close_element(&mut self) -> Result<()> {
-        let (mut element, _) = self
+        let OpenElement {
+            mut element,
+            text_offsets,
+            ..
+        } = self
             .open_elements
             .pop()
             .ok_or("an end tag has no start tag")?;
@@ -275,9 +301,20 @@ impl TreeBuilder {
             element.text = Default::default();
         }
         check_characters(&element.text)?;
+        if let Some(offsets) = text_offsets.filter(|offsets| !offsets.is_empty())
+            && !element.text.is_empty()
+        {
+            self.add_nodes(TEXT_RUN_NODE_COUNT * (offsets.len() + 1))?;
+            wrap_text_runs(&mut element, &offsets);
+        }
         element.children.shrink_to_fit();
         match self.open_elements.last_mut() {
-            Some((parent, _)) => parent.children.push(element),
+            Some(parent) => {
+                if let Some(offsets) = &mut parent.text_offsets {
+                    offsets.push(parent.element.text.len());
+                }
+                parent.element.children.push(element)
+            }
             None => self.root = Some(element),
         }
         Ok(())

@@ -71,7 +71,6 @@ fn a_valid_value_is_respelled_for_every_gateway() {
 }
 
 #[test]
-#[should_panic = "without text beside child elements"]
 fn kb553_mixed_content_is_accepted() {
     let data = r#"<SplmtryData><Envlp><a xmlns="urn:example">text<b/></a></Envlp></SplmtryData>"#;
     let xml = SIMPLE.replace("</CdtTrfTxInf>", &format!("{data}</CdtTrfTxInf>"));

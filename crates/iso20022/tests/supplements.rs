@@ -186,3 +186,40 @@ fn a_delivered_namespace_is_a_uri() {
         "{xml}"
     );
 }
+
+/// KB553. Release 0.5.0 reads the details, and delivers each run of text as an element.
+#[test]
+fn mixed_content_reaches_the_creditor_in_its_order() {
+    let content = "<a xmlns=\"urn:x\">one &amp; <b>two<c></c>\u{e9}</b> <b></b>three</a>";
+    let message = parse_valid(&build_xml("", content, 1));
+    let bytes = encode_document(message.get_document(), &[], 3_050).unwrap();
+    let document = decode_document(&bytes, &[]).unwrap();
+    assert!(
+        document
+            .write_portable_xml()
+            .contains(&format!("<Envlp>{content}</Envlp>"))
+    );
+    assert!(
+        document
+            .write_xml()
+            .contains(r#"<text xmlns="urn:delmora:text">three</text>"#)
+    );
+    let other = parse_valid(&build_xml("", &content.replace("one", "four"), 1));
+    assert!(!other.has_same_values(0, &message));
+
+    // The schema allows no text in the envelope itself.
+    let run = r#"<text xmlns="urn:delmora:text">one</text>"#;
+    assert!(
+        decode_content(run, 1)
+            .unwrap()
+            .write_portable_xml()
+            .contains(run)
+    );
+    let xml = build_xml("", &format!("one{PLACEHOLDER}"), 1);
+    assert!(
+        Message::parse_bytes(xml.as_bytes())
+            .unwrap()
+            .rejection
+            .is_some()
+    );
+}

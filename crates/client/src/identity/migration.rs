@@ -18,6 +18,7 @@ use futures_util::{FutureExt, StreamExt};
 
 use super::context::{Identity, MigrationProgress};
 use super::debits::{Debit, DebitReader, count_transfers};
+use super::decision::Selection;
 use crate::{Error, generate_transfer_id};
 
 /// The imports that wait for a receipt at once: 20,000 ids, or 1.6 MB.
@@ -74,7 +75,7 @@ impl Migration {
             );
             for id_use in self
                 .identity
-                .look_up_markers(&keys)
+                .look_up_markers(&keys, Selection::All)
                 .await?
                 .into_iter()
                 .map_while(|id_use| id_use)

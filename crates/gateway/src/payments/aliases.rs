@@ -1,24 +1,53 @@
 //! Reads the *aliases* of ids: markers that name the id that was paid instead.
 
 use delmora_client::{Error, Lookup};
-use delmora_types::IdKind;
+use delmora_types::{IdKind, TransferKey};
+use futures_util::future::join_all;
+use uuid::Uuid;
 
-use super::claims::{Claimant, Id, Sequence};
+use super::claims::{ClaimMarker, Claimant, Id, Sequence};
 use super::comparison::IdUse;
 use super::plan::OpenMessage;
 use crate::gateway::Gateway;
 use crate::statuses::report_pending;
 
 impl Gateway {
-    /// Returns the id that was paid instead of each of `ids`, if its alias is found.
-    pub(crate) async fn look_up_aliases(&self, ids: &[Id]) -> Result<Vec<Option<Id>>, Error> {
-        let keys = Vec::from_iter(
-            (ids.iter()).map(|id| self.build_key(Sequence::for_alias(*id).derive_marker_id(0))),
-        );
+    /// Returns, for each of the rejected `ids`, why its payment may be paid all the same.
+    pub(crate) async fn explain_rejected_ids(
+        &self,
+        ids: &[Id],
+    ) -> Result<Vec<Option<String>>, Error> {
+        let sequences =
+            (ids.iter()).flat_map(|id| [Sequence::for_alias(*id), Sequence::for_abandonment(*id)]);
+        let keys =
+            Vec::from_iter(sequences.map(|sequence| self.build_key(sequence.derive_marker_id(0))));
         let uses = self.client.look_up_markers(&keys).await?;
-        Ok(Vec::from_iter(ids.iter().zip(uses).map(|(id, id_use)| {
-            Some(Claimant::from_marker(&id_use?.0)?.id).filter(|paid_id| paid_id != id)
+        Ok(Vec::from_iter(ids.iter().zip(uses.chunks(2)).map(|(id, uses)| {
+            let alias = (uses[0].as_ref()).and_then(|(transfer, _)| Claimant::from_marker(transfer));
+            match alias.filter(|alias| alias.id != *id) {
+                Some(alias) => Some(format!("another form of it was paid, under the id {}", Uuid::from_bytes(alias.id).simple())),
+                None => (uses[1].as_ref()).map(|_| "a waiting transaction cancelled the id, but another form of it may be paid".into()),
+            }
         })))
+    }
+
+    /// Proves the [marker](Sequence::for_abandonment) that precedes the cancellation of each of `ids`. Returns the keys
+    /// of those that have it.
+    pub(super) async fn mark_abandoned_ids(&self, ids: Vec<Id>) -> Vec<TransferKey> {
+        let submit_marker = |id: &Id| {
+            let marker = ClaimMarker {
+                sequence: Sequence::for_abandonment(*id),
+                number: 0,
+                claimant: Claimant::from_id(*id),
+            };
+            self.submit_claim(marker).1
+        };
+        let results = join_all(Vec::from_iter(ids.iter().map(submit_marker))).await;
+        let marked = ids
+            .into_iter()
+            .zip(results)
+            .filter(|(_, result)| result.is_ok());
+        Vec::from_iter(marked.map(|(id, _)| self.build_key(id)))
     }
 
     /// Uses `id`, if it is dated, with a copy of its alias. That outlasts the claims, and stops a gateway of release

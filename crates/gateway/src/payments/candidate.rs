@@ -4,6 +4,8 @@
 //! sequences and has passed the winners of all lower numbers. It passes a winner that is provably rejected,
 //! withdrawn or another payment.
 //!
+//! A permanent id cannot hold its own alias, and outlasts the claims. So it is used only after a lookup of its aliases.
+//!
 //! **Liveness.** The sequences are locks in one global order, and a transaction waits in one only while it holds no
 //! later one. So no wait is circular. To take only one slot, it first submits number 0 of all its sequences at once,
 //! each on the condition that it wins the earlier ones. If it loses one, it withdraws the later ones, and
@@ -11,8 +13,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use delmora_iso20022::{Amount, Message, MessageKind, Reason, ReasonCode, Status};
-use delmora_types::{Hash, Slot, TransferBody};
+use delmora_iso20022::{Amount, Message, MessageKind, Reason, ReasonCode, Status, ValuesHashes};
+use delmora_types::{Slot, TransferBody};
 use uuid::Uuid;
 
 use super::claims::{
@@ -21,12 +23,15 @@ use super::claims::{
 };
 use super::comparison::Comparison;
 use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
-use super::return_summary::ReturnSummary;
+use super::return_summary::ReturnSummaries;
 use crate::statuses::{describe_limit_exceeded, report_pending};
 
 /// After more distinct payments than this, one of which is paid, a transaction leaves its sequence without a claim.
 /// That bounds the rounds of many payments that differ only in their UETRs. A form without one matches the paid one.
 const MAX_DISTINCT_COUNT: usize = 3;
+
+/// The aliases of one permanent id, which is a recurring reference if it has several.
+const MAX_ALIAS_COUNT: usize = 4;
 
 /// The form in the alias of a transaction that has not had the status of the paid id.
 const UNCONFIRMED_FORM: Form = [[1; 6]; 2];
@@ -54,6 +59,8 @@ pub(super) struct Candidate {
     pub return_limit: Option<Amount>,
     /// Whether its message violates the schema, so that its values may be misread.
     pub has_uncertain_values: bool,
+    /// Whether its id derives from no UETR, so that another payment may have used it.
+    pub can_id_recur: bool,
     pub compared_payments: Vec<ComparedPayment>,
 }
 
@@ -82,6 +89,8 @@ pub(super) struct Requests {
     pub markers: Vec<MarkerRequest>,
     /// The markers to look up, by sequence and number.
     pub marker_lookups: BTreeSet<(Sequence, usize)>,
+    /// The aliases to look up, by id and number, that nearly always are absent.
+    pub alias_lookups: Vec<(Id, usize)>,
     /// The ids to look up, and whether each is a predecessor.
     pub payment_lookups: BTreeMap<Id, bool>,
     /// The position of each candidate that waits, and its first open predecessor.
@@ -90,8 +99,7 @@ pub(super) struct Requests {
     pub comparisons: Vec<(usize, Id)>,
     /// The indexes of the transactions whose values are to be hashed.
     pub values_hashes: BTreeSet<usize>,
-    /// The summaries that this round has computed, by their sequences.
-    return_summaries: HashMap<Vec<Sequence>, ReturnSummary>,
+    return_summaries: ReturnSummaries,
 }
 
 /// Why an evaluation ends before its last claim.
@@ -131,6 +139,9 @@ pub(super) struct Evaluation<'a> {
     bound_ids: Vec<Id>,
     /// The other returns of its payment that precede it in a sequence.
     earlier_returns: Vec<(Sequence, Claimant)>,
+    narrow_sequences: Vec<Sequence>,
+    deferred_predecessors: Vec<(&'a Claim, Sequence, Claimant)>,
+    has_read_all_sequences: bool,
 }
 
 fn format_id(id: Id) -> impl std::fmt::Display {
@@ -168,6 +179,7 @@ impl Candidate {
             return_limit,
             has_uncertain_values: (message.rejection.as_ref())
                 .is_some_and(|reason| reason.code == ReasonCode::InvalidFormat),
+            can_id_recur: message.get_identifiers(index).uetr.is_none(),
             compared_payments: Vec::new(),
         }
     }
@@ -180,7 +192,17 @@ impl Candidate {
         requests: &mut Requests,
     ) -> Option<Decision> {
         if let Some(PaymentOutcome::Paid(_)) = view.get_payment(&self.id) {
-            return Some(Decision::UseId(None));
+            let paid = (self.compared_payments.iter()).find(|paid| paid.id == self.id);
+            match paid.map(|paid| &paid.comparison) {
+                None if self.can_id_recur => {
+                    requests.comparisons.push((position, self.id));
+                    requests.payment_lookups.entry(self.id).or_insert(false);
+                    return None;
+                }
+                // It can still be the resend of a payment that has a UETR.
+                Some(Comparison::Different) if self.can_id_recur => {}
+                _ => return Some(Decision::UseId(None)),
+            }
         }
         let marker_count = requests.markers.len();
         let mut evaluation = Evaluation {
@@ -194,13 +216,19 @@ impl Candidate {
             paid_id: None,
             has_passed_sibling: false,
             earlier_returns: Vec::new(),
+            narrow_sequences: Vec::new(),
+            deferred_predecessors: Vec::new(),
+            has_read_all_sequences: false,
         };
+        // The lookup runs beside the first claims, so it takes no time of its own.
+        let aliases = evaluation.list_confirmed_aliases();
         let won_count = evaluation.request_conditional_markers();
         let result = (evaluation.pass_covered_returns(won_count)).and_then(|passed_count| {
             (self.claims[passed_count..].iter())
-                .try_for_each(|claim| evaluation.pass_sequence(claim))
+                .try_for_each(|claim| evaluation.pass_sequence(claim))?;
+            evaluation.pass_deferred_predecessors()
         });
-        let decision = match result.and_then(|()| evaluation.settle_alias()) {
+        let decision = match result.and_then(|()| evaluation.settle_alias(aliases?)) {
             Ok(()) => Decision::UseId(evaluation.rejection),
             Err(Interruption::Decided(decision)) => decision,
             Err(Interruption::Blocked) => return None,
@@ -234,7 +262,7 @@ impl<'a> Evaluation<'a> {
     fn request_conditional_markers(&mut self) -> usize {
         let (claims, view) = (&self.candidate.claims, self.view);
         let is_won = |claim: &&Claim| {
-            matches!(view.get_claim(&claim.sequence, 0), Some(ClaimOutcome::Won(winner))
+            matches!(view.get_claim(&claim.sequence, 0), Some(ClaimOutcome::Won(winner, _))
                 if claim.is_won_by(&winner, claim.own.condition))
         };
         let won_count = claims.iter().take_while(is_won).count();
@@ -250,7 +278,7 @@ impl<'a> Evaluation<'a> {
                 }
                 // A submission that has failed can still take effect.
                 None => true,
-                Some(ClaimOutcome::Won(winner)) => {
+                Some(ClaimOutcome::Won(winner, _)) => {
                     (winner.id, winner.condition) == (claim.own.id, claim.own.condition)
                 }
                 Some(_) => false,
@@ -279,9 +307,8 @@ impl<'a> Evaluation<'a> {
             return Ok(won_count);
         };
         let sequences = Vec::from_iter(claims[..count].iter().map(|claim| claim.sequence));
-        let summary = (self.requests.return_summaries.entry(sequences))
-            .or_insert_with_key(|sequences| ReturnSummary::new(self.view, sequences));
-        if !summary.has_room_for(&claims[0].own, limit.into()) {
+        let summary = &mut self.requests.return_summaries;
+        if !summary.has_room_for(self.view, sequences, &claims[0].own, limit.into()) {
             return Ok(won_count);
         }
         let find_unknown = |claim: &'a Claim| {
@@ -303,7 +330,7 @@ impl<'a> Evaluation<'a> {
         Err(Interruption::Blocked)
     }
 
-    fn get_values_hash(&mut self, index: usize) -> Result<Hash, Interruption> {
+    fn get_values_hashes(&mut self, index: usize) -> Result<ValuesHashes, Interruption> {
         (self.view.values_hashes.get(&index).copied()).ok_or_else(|| {
             (self.requests.values_hashes).extend([index, self.candidate.index]);
             Interruption::Blocked
@@ -315,7 +342,7 @@ impl<'a> Evaluation<'a> {
         let Some(index) = self.siblings.get(&(id, claim.sequence)) else {
             return Ok(false);
         };
-        Ok(self.get_values_hash(*index)? == self.get_values_hash(self.candidate.index)?)
+        Ok(self.get_values_hashes(*index)? == self.get_values_hashes(self.candidate.index)?)
     }
 
     /// Returns whether `winner` is another payment than that of `claim`. No message resends its own transaction.
@@ -330,8 +357,8 @@ impl<'a> Evaluation<'a> {
         Ok(is_sibling)
     }
 
-    /// Submits the alias that names `id`, and returns the winning one.
-    fn claim_alias(&mut self, id: Id, form: Form) -> Result<Claimant, Interruption> {
+    /// Submits alias `number` that names `id`, and returns the winning one.
+    fn claim_alias(&mut self, number: usize, id: Id, form: Form) -> Result<Claimant, Interruption> {
         let (sequence, own) = (
             Sequence::for_alias(self.candidate.id),
             Claimant {
@@ -339,37 +366,77 @@ impl<'a> Evaluation<'a> {
                 ..Claimant::from_id(id)
             },
         );
-        match self.view.get_claim(&sequence, 0) {
-            Some(ClaimOutcome::Won(winner)) => Ok(winner),
+        match self.view.get_claim(&sequence, number) {
+            Some(ClaimOutcome::Won(winner, _)) => Ok(winner),
             Some(_) => Ok(own),
             None => {
-                self.request_marker(sequence, 0, own, false);
+                self.request_marker(sequence, number, own, false);
                 Err(Interruption::Blocked)
             }
         }
     }
 
-    /// Precedes the use of its own id. A cancellation then does not hide that the id is paid in another form, and
-    /// a sibling is not paid if an earlier message has shown it to be a resend.
-    fn settle_alias(&mut self) -> Result<(), Interruption> {
+    /// Precedes the `ACSC` of the payment `paid_id`. An earlier alias may name another payment, or be unconfirmed.
+    fn confirm_alias(&mut self, paid_id: Id) -> Result<(), Interruption> {
+        for number in 0..self.count_alias_numbers() {
+            if self.claim_alias(number, paid_id, Form::default())? == Claimant::from_id(paid_id) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A dated id is used by a copy of its alias instead.
+    fn count_alias_numbers(&self) -> usize {
+        get_time_ms(self.candidate.id).map_or(MAX_ALIAS_COUNT, |_| 0)
+    }
+
+    /// Returns the payments whose `ACSC` a form with its id has had.
+    fn list_confirmed_aliases(&mut self) -> Result<Vec<Id>, Interruption> {
+        let (own_id, mut paid_ids) = (self.candidate.id, Vec::new());
+        for number in 0..self.count_alias_numbers() {
+            match self.view.get_claim(&Sequence::for_alias(own_id), number) {
+                Some(ClaimOutcome::Won(alias, _))
+                    if alias.id != own_id && alias.form != UNCONFIRMED_FORM =>
+                {
+                    paid_ids.push(alias.id)
+                }
+                Some(_) => {}
+                None if self.view.absent_aliases.contains(&(own_id, number)) => break,
+                None => {
+                    self.requests.alias_lookups.push((own_id, number));
+                    return Err(Interruption::Blocked);
+                }
+            }
+        }
+        Ok(paid_ids)
+    }
+
+    /// Precedes the use of its own id, whose confirmed aliases name `paid_ids`. A cancellation then does not hide
+    /// that the id is paid in another form. It is not paid if an earlier message has shown it to be a resend, also
+    /// if it is a sibling or its claims have expired, and it pays no other content.
+    fn settle_alias(&mut self, mut paid_ids: Vec<Id>) -> Result<(), Interruption> {
         let own_id = self.candidate.id;
         if let Some(paid_id) = self.paid_id {
-            return self.claim_alias(paid_id, UNCONFIRMED_FORM).map(drop);
+            self.claim_alias(0, paid_id, UNCONFIRMED_FORM)?;
+        } else if self.has_passed_sibling {
+            let paid_id = self.claim_alias(0, own_id, Form::default())?.id;
+            paid_ids.extend((paid_id != own_id).then_some(paid_id));
         }
-        if !self.has_passed_sibling {
-            return Ok(());
-        }
-        let paid_id = self.claim_alias(own_id, Form::default())?.id;
-        if paid_id == own_id {
-            return Ok(());
-        }
-        Err(Interruption::Decided(
+        let mut open_status = None;
+        for paid_id in paid_ids {
             match self.get_compared_payment(paid_id)?.status.clone() {
-                status @ Status::Settled(_) => Decision::Resend { paid_id, status },
-                Status::Rejected(reason) => Decision::UseId(Some(reason)),
-                status @ Status::Pending(_) => Decision::Uncompared(status),
-            },
-        ))
+                status @ Status::Settled(_) => {
+                    self.confirm_alias(paid_id)?;
+                    return Err(Interruption::Decided(Decision::Resend { paid_id, status }));
+                }
+                Status::Rejected(reason) => self.rejection = Some(reason),
+                status @ Status::Pending(_) => open_status = Some(status),
+            }
+        }
+        open_status.map_or(Ok(()), |status| {
+            Err(Interruption::Decided(Decision::Uncompared(status)))
+        })
     }
 
     /// Returns whether one of `distinct_ids` is paid, after one lookup of each.
@@ -388,11 +455,11 @@ impl<'a> Evaluation<'a> {
     }
 
     /// Passes the winners of the sequence of `claim` up to its own number.
-    fn pass_sequence(&mut self, claim: &Claim) -> Result<(), Interruption> {
+    fn pass_sequence(&mut self, claim: &'a Claim) -> Result<(), Interruption> {
         let (mut sequence, mut number, mut distinct_ids) = (claim.sequence, 0, Vec::new());
         let (mut outcomes, first_return_index) =
             (self.view.get_claims(&sequence), self.earlier_returns.len());
-        let is_own = |outcome: &ClaimOutcome| matches!(outcome, ClaimOutcome::Won(winner) if claim.is_won_by(winner, None));
+        let is_own = |outcome: &ClaimOutcome| matches!(outcome, ClaimOutcome::Won(winner, _) if claim.is_won_by(winner, None));
         loop {
             if claim.subject == Subject::Reference && number == 1 && sequence == claim.sequence {
                 if self.candidate.has_uncertain_values {
@@ -401,9 +468,10 @@ impl<'a> Evaluation<'a> {
                         cause,
                     ))));
                 }
-                let values_hash = self.get_values_hash(self.candidate.index)?;
+                let values_hash = self.get_values_hashes(self.candidate.index)?.unstructured;
                 (sequence, number) = (sequence.derive_narrow(values_hash), 0);
                 outcomes = self.view.get_claims(&sequence);
+                self.narrow_sequences.push(sequence);
                 distinct_ids.clear();
             }
             match outcomes.get(number).copied().flatten() {
@@ -423,7 +491,7 @@ impl<'a> Evaluation<'a> {
                 }
                 Some(ClaimOutcome::Expired) => break,
                 Some(outcome) if is_own(&outcome) => break,
-                Some(ClaimOutcome::Won(winner)) if winner.id != claim.own.id => {
+                Some(ClaimOutcome::Won(winner, _)) if winner.id != claim.own.id => {
                     if self.is_distinct(claim, &winner)? {
                         // A sibling does not count, since a resend of this form may pass it.
                         distinct_ids.extend(claim.is_distinct_from(&winner).then_some(winner.id));
@@ -447,7 +515,7 @@ impl<'a> Evaluation<'a> {
         (sequence.derive_withdrawal(winner)).is_some_and(|withdrawal| {
             matches!(
                 self.view.get_claim(&withdrawal, 0),
-                Some(ClaimOutcome::Won(_))
+                Some(ClaimOutcome::Won(_, _))
             )
         })
     }
@@ -524,10 +592,49 @@ impl<'a> Evaluation<'a> {
         })
     }
 
+    /// Iterates over the known claims of its id.
+    fn iter_own_claims(&self) -> impl Iterator<Item = (Sequence, Claimant, Slot)> {
+        let sequences = self.candidate.claims.iter().map(|claim| claim.sequence);
+        (sequences.chain(self.narrow_sequences.iter().copied())).flat_map(move |sequence| {
+            (self.view.get_claims(&sequence).iter()).filter_map(move |outcome| match outcome {
+                Some(ClaimOutcome::Won(winner, slot)) if winner.id == self.candidate.id => {
+                    Some((sequence, *winner, *slot))
+                }
+                _ => None,
+            })
+        })
+    }
+
+    /// Returns whether this form was rejected before a payment in `paid_slot`, or `None` if only its further sequences
+    /// show that. Without a claim from before, the rejection of a recurring id is another payment's, and an expired
+    /// id has had no status yet.
+    fn is_rejected_before(&self, paid_slot: Slot) -> Option<bool> {
+        let mut own_claims = self.iter_own_claims();
+        match self.view.get_payment(&self.candidate.id) {
+            Some(PaymentOutcome::Rejected { slot, .. }) if slot < paid_slot => {
+                let is_rejected = !self.candidate.can_id_recur
+                    || own_claims.any(|(.., claim_slot)| claim_slot < slot);
+                (is_rejected || self.has_read_all_sequences).then_some(is_rejected)
+            }
+            Some(PaymentOutcome::Expired) => Some(own_claims.any(|(sequence, own, slot)| {
+                slot < paid_slot && !self.is_withdrawn(sequence, &own)
+            })),
+            _ => Some(false),
+        }
+    }
+
+    /// Passes the predecessors that had to wait until all sequences were read.
+    fn pass_deferred_predecessors(&mut self) -> Result<(), Interruption> {
+        self.has_read_all_sequences = true;
+        (std::mem::take(&mut self.deferred_predecessors).into_iter()).try_for_each(
+            |(claim, sequence, winner)| self.pass_predecessor(claim, sequence, winner),
+        )
+    }
+
     /// Passes `winner`, which may be the same payment.
     fn pass_predecessor(
         &mut self,
-        claim: &Claim,
+        claim: &'a Claim,
         sequence: Sequence,
         winner: Claimant,
     ) -> Result<(), Interruption> {
@@ -546,12 +653,22 @@ impl<'a> Evaluation<'a> {
         if self.bound_ids.contains(&id) {
             return Ok(());
         }
-        let paid = self.get_compared_payment(id)?;
-        if let Some(PaymentOutcome::Rejected { slot, .. }) = self.view.get_payment(&claim.own.id)
-            && slot < paid.slot
-        {
-            // That is its correction, which precedes it only in a sequence that its first request did not have.
-            return Err(Interruption::Decided(Decision::UseId(None)));
+        let paid = self.get_compared_payment(id).inspect_err(|_| {
+            // That round also shows which of its own claims count.
+            let withdrawals = Vec::from_iter(
+                (self.iter_own_claims())
+                    .filter_map(|(sequence, own, _)| Some((sequence.derive_withdrawal(&own)?, 0))),
+            );
+            self.requests.marker_lookups.extend(withdrawals);
+        })?;
+        match self.is_rejected_before(paid.slot) {
+            // That is its correction, which precedes it only since its sequences have changed.
+            Some(true) => return Err(Interruption::Decided(Decision::UseId(None))),
+            Some(false) => {}
+            None => {
+                self.deferred_predecessors.push((claim, sequence, winner));
+                return Ok(());
+            }
         }
         let decision = match (&paid.comparison, &paid.status) {
             (Comparison::Equal, status) => {
@@ -565,7 +682,7 @@ impl<'a> Evaluation<'a> {
                 } else {
                     Form::default()
                 };
-                let alias = self.claim_alias(id, form)?;
+                let alias = self.claim_alias(0, id, form)?;
                 if alias.id == claim.own.id && !claim.has_same_id(&winner) {
                     return Ok(());
                 }
@@ -574,6 +691,7 @@ impl<'a> Evaluation<'a> {
                     self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
                     return Ok(());
                 }
+                self.confirm_alias(id)?;
                 let status = status.clone();
                 Decision::Resend {
                     paid_id: id,
@@ -605,7 +723,7 @@ impl<'a> Evaluation<'a> {
         };
         if let Decision::Uncompared(_) = decision {
             // Nobody then waits for its claims, or takes a cancellation of its id for a rejection.
-            self.claim_alias(id, UNCONFIRMED_FORM)?;
+            self.claim_alias(0, id, UNCONFIRMED_FORM)?;
         }
         Err(Interruption::Decided(decision))
     }
@@ -633,11 +751,11 @@ impl<'a> Evaluation<'a> {
         while !claim.own.is_part_of(&paid) {
             let sequence = claim.sequence.derive_binding(&paid);
             match self.view.get_claim(&sequence, 0) {
-                Some(ClaimOutcome::Won(winner)) if winner.id == claim.own.id => break,
-                Some(ClaimOutcome::Won(winner)) if self.is_distinct(claim, &winner)? => {
+                Some(ClaimOutcome::Won(winner, _)) if winner.id == claim.own.id => break,
+                Some(ClaimOutcome::Won(winner, _)) if self.is_distinct(claim, &winner)? => {
                     return Ok(false);
                 }
-                Some(ClaimOutcome::Won(winner)) if winner.form != paid.form => {
+                Some(ClaimOutcome::Won(winner, _)) if winner.form != paid.form => {
                     paid.form = winner.form
                 }
                 Some(_) => break,

@@ -18,7 +18,7 @@ use rand::{Rng, SeedableRng};
 
 use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
 use super::claim_rounds::{ClaimRounds, Round};
-use super::claims::{ClaimClock, ClaimContext, ClaimMarker, Claimant, Id};
+use super::claims::{ClaimClock, ClaimContext, ClaimMarker, Claimant, Id, Sequence};
 use super::comparison::{Comparison, compare_payment};
 use super::ledger_view::{ClaimOutcome, PaymentOutcome};
 use crate::details::get_amount;
@@ -163,6 +163,8 @@ enum IdUse {
     Payment(FormIndex),
     LimitExceeded,
     Cancellation,
+    /// The range of a dated id has ended.
+    Expiry,
 }
 
 struct Request {
@@ -206,6 +208,8 @@ struct Model {
     payments: Vec<Payment>,
     is_dated: bool,
     start_ms: u64,
+    /// The clock of a request is up to this much later.
+    max_delay_ms: u64,
     ledger: HashMap<Id, IdUse>,
     slots: HashMap<Id, Slot>,
     requests: Vec<Request>,
@@ -243,6 +247,7 @@ impl Model {
         Self {
             is_dated: generator.random(),
             start_ms: convert_date(DATES[0]) + generator.random_range(0..72 * HOUR_MS),
+            max_delay_ms: 8 * HOUR_MS,
             generator,
             faults,
             payments,
@@ -254,6 +259,14 @@ impl Model {
             open_claims: HashMap::new(),
             decisions: BTreeMap::new(),
         }
+    }
+
+    fn write_form(&mut self, payment: usize, has_uetr: bool) -> String {
+        let payment = Payment {
+            uetr_rate: f64::from(has_uetr),
+            ..self.payments[payment].clone()
+        };
+        payment.write_form(&mut self.generator)
     }
 
     /// Sends one form of each of `payments` to `gateway`.
@@ -283,6 +296,44 @@ impl Model {
         }
     }
 
+    /// Sends `form` of `payment` when no other request is open, and returns its status.
+    fn decide_form(
+        &mut self,
+        payment: usize,
+        form: &str,
+        is_cancellation: bool,
+    ) -> Result<usize, ReasonCode> {
+        // A crash leaves it undecided.
+        loop {
+            let gateway = self.generator.random_range(0..GATEWAY_COUNT);
+            self.send_forms(gateway, (vec![payment], vec![form.into()]), is_cancellation);
+            self.run_events(0);
+            if let Some(decision) = self.decisions.get(&(self.requests.len() - 1, 0)) {
+                return self.get_status(decision);
+            }
+        }
+    }
+
+    /// Sends each form that has had ACSC again, by itself and after all claims have expired. It keeps its ACSC.
+    fn replay_forms_later(&mut self) {
+        let mut forms = BTreeMap::new();
+        for ((number, index), decision) in &self.decisions {
+            let request = &self.requests[*number];
+            if self.get_status(decision) == Ok(request.payments[*index]) {
+                forms.insert(request.forms[*index].clone(), request.payments[*index]);
+            }
+        }
+        for (form, payment) in forms {
+            self.start_ms += 100 * HOUR_MS;
+            let is_cancellation = self.generator.random_bool(0.3);
+            assert_eq!(
+                self.decide_form(payment, &form, is_cancellation),
+                Ok(payment),
+                "{form}"
+            );
+        }
+    }
+
     fn send_forms(
         &mut self,
         gateway: usize,
@@ -292,7 +343,7 @@ impl Model {
         let message = build_message(self.payments[0].is_return, &forms);
         // So the epochs of two requests can differ.
         let clock = ClaimClock {
-            now_ms: self.start_ms + self.generator.random_range(0..8 * HOUR_MS),
+            now_ms: self.start_ms + self.generator.random_range(0..self.max_delay_ms.max(1)),
             window_ms: 72 * HOUR_MS,
         };
         let build_candidate = |index| {
@@ -399,7 +450,9 @@ impl Model {
     fn answer_marker(&mut self, gateway: usize, id: Id) {
         let outcome = match (self.has_error(), self.ledger.get(&id)) {
             (true, _) => None,
-            (false, Some(IdUse::Marker(claimant))) => Some(ClaimOutcome::Won(*claimant)),
+            (false, Some(IdUse::Marker(claimant))) => {
+                Some(ClaimOutcome::Won(*claimant, self.slots[&id]))
+            }
             (false, _) => return self.events.push(Event::Answer(gateway, id)),
         };
         self.open_claims.remove(&(gateway, id));
@@ -419,12 +472,21 @@ impl Model {
         }
     }
 
+    fn find_marker(&self, sequence: &Sequence, number: usize) -> Option<ClaimOutcome> {
+        let id = sequence.derive_marker_id(number);
+        match self.ledger.get(&id)? {
+            IdUse::Marker(claimant) => Some(ClaimOutcome::Won(*claimant, self.slots[&id])),
+            _ => None,
+        }
+    }
+
     fn get_outcome(&self, id: Id) -> PaymentOutcome {
         match self.ledger.get(&id) {
             Some(IdUse::Payment((number, index))) => PaymentOutcome::Paid(
                 (&get_amount(&build_body(&self.requests[*number].message, *index, id))).into(),
             ),
             Some(IdUse::Marker(_)) => PaymentOutcome::Unusable,
+            Some(IdUse::Expiry) => PaymentOutcome::Expired,
             Some(id_use) => PaymentOutcome::Rejected {
                 slot: self.slots[&id],
                 is_over_limit: matches!(id_use, IdUse::LimitExceeded),
@@ -465,18 +527,24 @@ impl Model {
         };
         let (outcome_count, mut is_idle) = (self.requests[number].rounds.view.outcome_count, true);
         for (sequence, marker_number) in &requests.marker_lookups {
-            if let Some(IdUse::Marker(claimant)) = self
-                .ledger
-                .get(&sequence.derive_marker_id(*marker_number))
-                .copied()
-            {
+            if let Some(outcome) = self.find_marker(sequence, *marker_number) {
                 match self.has_error() {
                     true => is_idle = false,
                     false => (self.requests[number].rounds.view).record_claim(
                         *sequence,
                         *marker_number,
-                        ClaimOutcome::Won(claimant),
+                        outcome,
                     ),
+                }
+            }
+        }
+        // This lookup can fail, but is never outdated.
+        for (id, marker_number) in &requests.alias_lookups {
+            let outcome = self.find_marker(&Sequence::for_alias(*id), *marker_number);
+            match self.has_error() {
+                true => is_idle = false,
+                false => {
+                    (self.requests[number].rounds.view).record_alias((*id, *marker_number), outcome)
                 }
             }
         }
@@ -584,6 +652,7 @@ impl Model {
         match self.ledger[id] {
             IdUse::Payment((number, index)) => Ok(self.requests[number].payments[index]),
             IdUse::Marker(paid) => self.get_status(&(paid.id, None)),
+            IdUse::Expiry => Err(ReasonCode::InvalidDate),
             IdUse::LimitExceeded => Err(describe_limit_exceeded().code),
             IdUse::Cancellation => Err(reason
                 .as_ref()
@@ -656,22 +725,41 @@ impl Model {
     }
 }
 
-fn run_seeds(faults: Faults) {
+fn check_seeds(faults: Faults, check_model: fn(&mut Model)) {
     for seed in 0..SEED_COUNT {
-        let run_model = || {
-            let mut model = Model::new(seed, faults);
-            model.run_events(6);
-            model.run_events(2);
-            model.check_outcomes();
-            let paid_counts = model.count_payments();
-            model.replay_forms();
-            model.run_events(0);
-            assert_eq!(model.count_payments(), paid_counts, "a replay has paid");
-        };
-        assert!(
-            std::panic::catch_unwind(run_model).is_ok(),
-            "seed {seed} with {faults:?}"
-        );
+        let result = std::panic::catch_unwind(|| check_model(&mut Model::new(seed, faults)));
+        assert!(result.is_ok(), "seed {seed} with {faults:?}");
+    }
+}
+
+fn run_seeds(faults: Faults) {
+    check_seeds(faults, |model| {
+        model.run_events(6);
+        model.run_events(2);
+        model.check_outcomes();
+        let paid_counts = model.count_payments();
+        model.replay_forms();
+        model.run_events(0);
+        // A dated id has expired by then.
+        if !model.is_dated {
+            model.replay_forms_later();
+        }
+        assert_eq!(model.count_payments(), paid_counts, "a replay has paid");
+    });
+}
+
+/// Returns a credit transfer with the `TxId` 1, whose amount and UETR are `number`.
+fn build_recurring_payment(number: usize) -> Payment {
+    Payment {
+        is_return: false,
+        reference: 1,
+        uetr: number,
+        uetr_rate: 0.5,
+        has_transaction_id: true,
+        can_change_date: false,
+        amount_minor: number as u64,
+        original_amount_minor: 0,
+        is_over_cap: false,
     }
 }
 
@@ -713,17 +801,7 @@ fn crashes_pay_nothing_twice() {
 fn reused_references_pay_nothing_twice() {
     for seed in 0..SEED_COUNT {
         let mut model = Model::new(seed, Faults::default());
-        model.payments = Vec::from_iter((1..3).map(|uetr| Payment {
-            is_return: false,
-            reference: 1,
-            uetr,
-            uetr_rate: 0.5,
-            has_transaction_id: true,
-            can_change_date: false,
-            amount_minor: uetr as u64,
-            original_amount_minor: 0,
-            is_over_cap: false,
-        }));
+        model.payments = Vec::from_iter((1..3).map(build_recurring_payment));
         for _ in 0..2 {
             model.add_request(0, vec![0], false);
             model.run_events(0);
@@ -732,13 +810,8 @@ fn reused_references_pay_nothing_twice() {
             model.add_request(gateway, vec![1], false);
         }
         model.run_events(0);
-        let forms = [(0, 1.0), (1, 0.0)].map(|(index, uetr_rate)| {
-            let payment = Payment {
-                uetr_rate,
-                ..model.payments[index].clone()
-            };
-            payment.write_form(&mut model.generator)
-        });
+        let forms =
+            [(0, true), (1, false)].map(|(index, has_uetr)| model.write_form(index, has_uetr));
         model.send_forms(0, (vec![0, 1], forms.into()), false);
         model.run_events(0);
         let paid_counts = model.count_payments();
@@ -747,6 +820,66 @@ fn reused_references_pay_nothing_twice() {
             "seed {seed}: {paid_counts:?}"
         );
     }
+}
+
+/// KB1064 and KB836. Payments share a `TxId`, which the first may have used as its id. Each of the others is paid
+/// under its UETR and then resent without it. The last comes only without a UETR.
+#[test]
+fn a_resend_is_confirmed_whatever_else_has_its_reference() {
+    check_seeds(Faults::default(), |model| {
+        model.is_dated = false;
+        model.payments = Vec::from_iter((1..=5).map(build_recurring_payment));
+        model.payments[0].is_over_cap = model.generator.random();
+        if model.generator.random_bool(0.7) {
+            let (form, is_cancellation) = (model.write_form(0, false), model.generator.random());
+            _ = model.decide_form(0, &form, is_cancellation);
+        }
+        let mut resends = Vec::new();
+        for payment in 1..=model.generator.random_range(1..4) {
+            for has_uetr in [true, false] {
+                let form = model.write_form(payment, has_uetr);
+                assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
+                resends.push((payment, form));
+            }
+        }
+        let form = model.write_form(4, false);
+        assert_ne!(
+            model.decide_form(4, &form, false),
+            Ok(4),
+            "other content is paid"
+        );
+        for (payment, form) in resends {
+            assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
+        }
+        model.replay_forms_later();
+        assert!(model.count_payments().iter().all(|count| *count <= 1));
+    });
+}
+
+/// KB1066. The forms have one UETR and two dates, the first of which has expired.
+#[test]
+fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
+    check_seeds(Faults::default(), |model| {
+        (model.is_dated, model.max_delay_ms) = (true, 0);
+        model.payments = vec![build_recurring_payment(1)];
+        let corrected = model.write_form(0, true);
+        let expired = corrected.replace(&DATES[0].to_string(), &DATES[1].to_string());
+        let message = build_message(false, std::slice::from_ref(&expired));
+        let id = derive_id(&message.transactions[0], |_| true).unwrap();
+        model.ledger.insert(id, IdUse::Expiry);
+        let is_resend: bool = model.generator.random();
+        if !is_resend {
+            assert_eq!(
+                model.decide_form(0, &expired, false),
+                Err(ReasonCode::InvalidDate)
+            );
+        }
+        assert_eq!(model.decide_form(0, &corrected, false), Ok(0));
+        for _ in 0..8 {
+            assert_eq!(model.decide_form(0, &expired, false).is_ok(), is_resend);
+            model.start_ms += 4 * HOUR_MS;
+        }
+    });
 }
 
 /// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.

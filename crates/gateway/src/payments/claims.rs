@@ -169,13 +169,19 @@ pub(super) struct Sequence {
 }
 
 impl Sequence {
-    /// Returns the sequence whose first marker, an *alias*, names the id that was paid instead of `id`. If it names
-    /// `id` itself, that is a payment of its own.
+    /// Returns the sequence whose markers, the *aliases*, each name an id that was paid instead of `id`. If the first
+    /// names `id` itself, that is a payment of its own.
     pub fn for_alias(id: Id) -> Self {
         Self {
             name: Hash::compute_in_domain("delmora/v4/alias", &[&id]),
             time_ms: get_time_ms(id),
         }
+    }
+
+    /// Returns the sequence whose first marker states that `id` is cancelled by a transaction that waited for it. That
+    /// does not know whether `id` is a form of a paid payment.
+    pub fn for_abandonment(id: Id) -> Self {
+        Self::for_alias(id).derive_sequence("delmora/v4/abandonment", &[&id])
     }
 
     /// Returns whether a return of the payment `original`, by [`hash_original`], is foreign to this sequence.
@@ -188,7 +194,8 @@ impl Sequence {
         Self { name, ..self }
     }
 
-    /// Returns the sequence in which a reference continues after its first claim: that of equal values.
+    /// Returns the sequence in which a reference continues after its first claim: that of equal values in any
+    /// version of the message.
     pub fn derive_narrow(self, values_hash: Hash) -> Self {
         self.derive_sequence("delmora/v4/narrow-claim", &[&self.name.0, &values_hash.0])
     }
@@ -566,7 +573,7 @@ mod tests {
                 has_dated_ids: is_dated,
                 creditor_member: Some(MemberId(1)),
             };
-            bytes.extend(message.hash_values(0).0);
+            bytes.extend(message.hash_values(0).unstructured.0);
             for claim in list_claims(&message, 0, context) {
                 let (sequence, claimant) = (claim.sequence, claim.own);
                 let marker = ClaimMarker {
@@ -580,7 +587,8 @@ mod tests {
                 bytes.extend([&body.id, body.remittance.as_bytes()].concat());
                 let derived = [
                     Some(Sequence::for_alias(claimant.id)),
-                    Some(sequence.derive_narrow(message.hash_values(0))),
+                    Some(Sequence::for_abandonment(claimant.id)),
+                    Some(sequence.derive_narrow(message.hash_values(0).unstructured)),
                     Some(sequence.derive_binding(&claimant)),
                     sequence.derive_withdrawal(&claimant),
                 ];
@@ -591,7 +599,7 @@ mod tests {
         }
         assert_eq!(
             Hash::compute(&[&bytes]).to_string(),
-            "06ed458ab0399d5dab26f7ef4e246a0d981d5b28b45793cf2ea6319f9b92b206"
+            "8ce577fe7a9e5706a65f042bf70fe98094f38634b66c38f162676be53c17e2c2"
         );
     }
 }

@@ -1,7 +1,9 @@
-//! What the transactions of one message have learned about the ledger. All of it is proved, except `Open`.
+//! What the transactions of one message have learned about the ledger. All of it is proved, except `Open` and the absence
+//! of an alias.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
+use delmora_iso20022::ValuesHashes;
 use delmora_types::{Hash, Slot, Transfer};
 
 use super::claims::{Claimant, ClaimedAmount, Id, Sequence};
@@ -9,7 +11,7 @@ use super::claims::{Claimant, ClaimedAmount, Id, Sequence};
 /// What provably became of the id of a claim.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum ClaimOutcome {
-    Won(Claimant),
+    Won(Claimant, Slot),
     /// A body that is no claim has used it.
     OtherUse,
     /// Its range has ended, and nobody has won it.
@@ -17,8 +19,8 @@ pub(super) enum ClaimOutcome {
 }
 
 impl ClaimOutcome {
-    pub fn from_use(transfer: &Transfer) -> Self {
-        Claimant::from_marker(transfer).map_or(Self::OtherUse, Self::Won)
+    pub fn from_use(transfer: &Transfer, slot: Slot) -> Self {
+        Claimant::from_marker(transfer).map_or(Self::OtherUse, |winner| Self::Won(winner, slot))
     }
 }
 
@@ -31,7 +33,9 @@ pub(super) enum PaymentOutcome {
         slot: Slot,
         is_over_limit: bool,
     },
-    /// It has expired, or is used by another marker.
+    /// Its range has ended.
+    Expired,
+    /// It is used by another marker.
     Unusable,
     Open,
 }
@@ -42,9 +46,11 @@ pub(super) struct LedgerView {
     payments: HashMap<Id, PaymentOutcome>,
     /// The [original](super::claims::hash_original) that each paid return states.
     pub originals: HashMap<Id, Hash>,
-    /// `Message::hash_values` by the index of a transaction, once it is requested.
-    pub values_hashes: HashMap<usize, Hash>,
-    /// The number of proved outcomes.
+    /// By the index of a transaction, once they are requested.
+    pub values_hashes: HashMap<usize, ValuesHashes>,
+    /// The aliases, by id and number, that a lookup has not found.
+    pub absent_aliases: HashSet<(Id, usize)>,
+    /// The number of proved outcomes and absent aliases.
     pub outcome_count: usize,
 }
 
@@ -64,10 +70,18 @@ impl LedgerView {
         self.outcome_count += usize::from(outcomes[number].replace(outcome).is_none());
     }
 
+    /// Records the result of a lookup of alias `number` of `id`.
+    pub fn record_alias(&mut self, (id, number): (Id, usize), outcome: Option<ClaimOutcome>) {
+        match outcome {
+            Some(outcome) => self.record_claim(Sequence::for_alias(id), number, outcome),
+            None => self.outcome_count += usize::from(self.absent_aliases.insert((id, number))),
+        }
+    }
+
     /// Returns the id that was paid instead of `id`, if an alias is known.
     pub fn get_alias(&self, id: Id) -> Option<Id> {
         match self.get_claim(&Sequence::for_alias(id), 0)? {
-            ClaimOutcome::Won(paid) => Some(paid.id).filter(|paid_id| *paid_id != id),
+            ClaimOutcome::Won(paid, _) => Some(paid.id).filter(|paid_id| *paid_id != id),
             _ => None,
         }
     }

@@ -6,15 +6,17 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use delmora_client::{Client, Error, Resolution};
-use delmora_types::{SigningKey, TransferBody};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{SigningKey, Slot, TransferBody};
 use futures_util::FutureExt;
 use futures_util::future::{Either, Shared, ready};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::claims::{Claimant, ClaimedAmount, Id};
+use super::claims::{ClaimMarker, Claimant, ClaimedAmount, Id};
 use super::ledger_view::ClaimOutcome;
 use super::recent::RecentMap;
+use crate::gateway::Gateway;
 
 pub(super) type ClaimResult = Result<ClaimOutcome, Error>;
 type SharedResult = Shared<oneshot::Receiver<ClaimResult>>;
@@ -27,15 +29,15 @@ struct ClaimTable {
     /// The claims that wait for a result, each with the id of its payment. The client's limit on pending bytes bounds them.
     open: HashMap<Id, (Id, SharedResult)>,
     /// The recent winners among returns. Each later return of their payment reads them all.
-    winners: RecentMap<Id, Claimant, MAX_WINNER_COUNT>,
+    winners: RecentMap<Id, (Claimant, Slot), MAX_WINNER_COUNT>,
 }
 
 impl ClaimTable {
     fn record_outcome(&mut self, id: Id, outcome: ClaimOutcome) {
-        if let ClaimOutcome::Won(winner) = outcome
+        if let ClaimOutcome::Won(winner, slot) = outcome
             && winner.amount != ClaimedAmount::default()
         {
-            self.winners.insert_value(id, winner);
+            self.winners.insert_value(id, (winner, slot));
         }
     }
 }
@@ -46,14 +48,16 @@ pub(crate) struct OpenClaims(Arc<Mutex<ClaimTable>>);
 
 fn convert_resolution(resolution: Resolution, own: Claimant) -> ClaimResult {
     match resolution {
-        Resolution::Finalized(_) | Resolution::Duplicate(_) => Ok(ClaimOutcome::Won(own)),
+        Resolution::Finalized(finality) | Resolution::Duplicate(finality) => {
+            Ok(ClaimOutcome::Won(own, finality.slot))
+        }
         Resolution::Conflict(finality)
         | Resolution::Cancelled(finality)
         | Resolution::LimitExceeded(finality) => {
             let transfer = finality.applied_transfer.ok_or(Error::Indeterminate {
                 reason: "a conflict has no body".into(),
             })?;
-            Ok(ClaimOutcome::from_use(&transfer))
+            Ok(ClaimOutcome::from_use(&transfer, finality.slot))
         }
         Resolution::Expired { is_final: true } => Ok(ClaimOutcome::Expired),
         Resolution::Expired { is_final: false } => Err(Error::Indeterminate {
@@ -81,7 +85,7 @@ impl OpenClaims {
 
     /// Queues `marker`, the claim of `own`, unless another with its id is open or has recently won. Returns the id
     /// of the payment of that claim, and the outcome of the marker's id.
-    pub(super) fn submit_claim(
+    fn submit_claim(
         &self,
         client: &Client,
         secret_key: &SigningKey,
@@ -89,10 +93,10 @@ impl OpenClaims {
         own: Claimant,
     ) -> (Id, impl Future<Output = ClaimResult> + use<>) {
         let mut table = self.0.lock();
-        if let Some(winner) = table.winners.get_value(&marker.id) {
+        if let Some((winner, slot)) = table.winners.get_value(&marker.id) {
             return (
                 winner.id,
-                Either::Left(ready(Ok(ClaimOutcome::Won(*winner)))),
+                Either::Left(ready(Ok(ClaimOutcome::Won(*winner, *slot)))),
             );
         }
         let ((payment_id, receiver), sender) = match table.open.entry(marker.id) {
@@ -121,5 +125,18 @@ impl OpenClaims {
         }
         let result = receiver.map(|result| result.unwrap_or(Err(Error::Closed)));
         (payment_id, Either::Right(result))
+    }
+}
+
+impl Gateway {
+    /// See [`OpenClaims::submit_claim`].
+    pub(super) fn submit_claim(
+        &self,
+        marker: ClaimMarker,
+    ) -> (Id, impl Future<Output = ClaimResult> + use<>) {
+        let directory = self.get_directory();
+        let parameters = directory.configuration.get_parameters();
+        let body = marker.build_body(self.member, parameters, get_unix_time_ms());
+        (self.open_claims).submit_claim(&self.client, &self.secret_key, &body, marker.claimant)
     }
 }

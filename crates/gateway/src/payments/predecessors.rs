@@ -3,13 +3,12 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use delmora_client::Lookup;
-use delmora_types::clock::get_unix_time_ms;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
 use super::claim_rounds::{ClaimRounds, Round};
-use super::claims::{Claimant, Id, Sequence, Subject, hash_original};
+use super::claims::{Claimant, Id, Sequence, Subject, get_time_ms, hash_original};
 use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
 use super::open_claims::is_refusal;
 use super::plan::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
@@ -51,7 +50,8 @@ fn convert_lookup(lookup: &Lookup) -> PaymentOutcome {
                 is_over_limit: matches!(lookup, Lookup::LimitExceeded { .. }),
             }
         }
-        Lookup::OtherUse { .. } | Lookup::Expired { is_final: true } => PaymentOutcome::Unusable,
+        Lookup::OtherUse { .. } => PaymentOutcome::Unusable,
+        Lookup::Expired { is_final: true } => PaymentOutcome::Expired,
         _ => PaymentOutcome::Open,
     }
 }
@@ -67,6 +67,28 @@ impl OpenMessage {
                     .map(|index| (index, message.hash_values(index))),
             )
         })
+    }
+
+    /// Replaces each rejection by the outcome of its id alone. The cancellation of an id that was over the cap, or had
+    /// expired, is later and uses a derived id. Returns `None` if a lookup fails.
+    async fn look_up_first_rejections(&self, outcomes: &mut [(Id, PaymentOutcome)]) -> Option<()> {
+        let is_rejected = |(_, outcome): &&mut (Id, PaymentOutcome)| {
+            matches!(outcome, PaymentOutcome::Rejected { .. })
+        };
+        let rejections = Vec::from_iter(outcomes.iter_mut().filter(is_rejected));
+        let keys = Vec::from_iter(rejections.iter().map(|(id, _)| self.gateway.build_key(*id)));
+        let uses = self.gateway.client.look_up_markers(&keys).await.ok()?;
+        for ((id, outcome), id_use) in rejections.into_iter().zip(uses) {
+            *outcome = match id_use {
+                Some((transfer, finality)) => PaymentOutcome::Rejected {
+                    slot: finality.slot,
+                    is_over_limit: !transfer.as_ref().is_marker(),
+                },
+                None if get_time_ms(*id).is_some() => PaymentOutcome::Expired,
+                None => return None,
+            };
+        }
+        Some(())
     }
 
     /// Runs the lookups and comparisons of `requests`. Returns whether it compared anything.
@@ -95,10 +117,14 @@ impl OpenMessage {
                 Lookup::Finalized { transfer, finality } if compared_ids.contains(&id) => {
                     payments.insert(id, (transfer, *finality));
                 }
-                Lookup::OtherUse { transfer, .. }
+                Lookup::OtherUse { transfer, finality }
                     if let Some(paid) = Claimant::from_marker(&transfer) =>
                 {
-                    (rounds.view).record_claim(Sequence::for_alias(id), 0, ClaimOutcome::Won(paid))
+                    (rounds.view).record_claim(
+                        Sequence::for_alias(id),
+                        0,
+                        ClaimOutcome::Won(paid, finality.slot),
+                    )
                 }
                 _ => {}
             }
@@ -114,8 +140,8 @@ impl OpenMessage {
             return false;
         };
         for ((sequence, number), id_use) in requests.marker_lookups.iter().zip(markers) {
-            if let Some((transfer, _)) = id_use {
-                let outcome = ClaimOutcome::from_use(&transfer);
+            if let Some((transfer, finality)) = id_use {
+                let outcome = ClaimOutcome::from_use(&transfer, finality.slot);
                 (gateway.open_claims).record_outcome(transfer.as_ref().get_id(), outcome);
                 rounds.view.record_claim(*sequence, *number, outcome);
             }
@@ -131,6 +157,9 @@ impl OpenMessage {
         };
         drop(paid_returns);
         (rounds.view.originals).extend(originals.into_iter().flatten());
+        if self.look_up_first_rejections(&mut outcomes).await.is_none() {
+            return false;
+        }
         for (id, outcome) in outcomes {
             rounds.view.record_payment(id, outcome);
         }
@@ -175,16 +204,16 @@ impl OpenMessage {
                 format!("it waits for the outcome of the id {id}, which may be the same payment");
             self.set_status(rounds.candidates[*position].index, report_pending(text));
         }
-        let mut late_keys = Vec::new();
+        let mut late_ids = Vec::new();
         for (id, is_predecessor) in &requests.payment_lookups {
             if *is_predecessor && is_open(id) {
                 let open_time = *open.open_times.entry(*id).or_insert(now);
-                late_keys.extend(
-                    (now >= open_time + gateway.config.get_payment_timeout())
-                        .then(|| gateway.build_key(*id)),
+                late_ids.extend(
+                    (now >= open_time + gateway.config.get_payment_timeout()).then_some(*id),
                 );
             }
         }
+        let late_keys = gateway.mark_abandoned_ids(late_ids).await;
         if !late_keys.is_empty() {
             // The next lookup has the result.
             _ = (gateway
@@ -203,24 +232,21 @@ impl OpenMessage {
         deadline: Instant,
     ) -> bool {
         let (gateway, outcome_count) = (&*self.gateway, open.rounds.view.outcome_count);
-        let (directory, now_ms) = (gateway.get_directory(), get_unix_time_ms());
         let mut submissions = Vec::new();
         open.rounds
             .submit_markers(&mut requests, |position, marker| {
-                let body = marker.build_body(
-                    gateway.member,
-                    directory.configuration.get_parameters(),
-                    now_ms,
-                );
-                let (payment_id, result) = (gateway.open_claims).submit_claim(
-                    &gateway.client,
-                    &gateway.secret_key,
-                    &body,
-                    marker.claimant,
-                );
+                let (payment_id, result) = gateway.submit_claim(marker);
                 submissions.push((position, marker.sequence, marker.number, result));
                 payment_id
             });
+        let alias_keys = Vec::from_iter((requests.alias_lookups.iter()).map(|(id, number)| {
+            gateway.build_key(Sequence::for_alias(*id).derive_marker_id(*number))
+        }));
+        let alias_lookup = (!alias_keys.is_empty()).then(|| {
+            gateway
+                .alias_lookups
+                .queue_keys(&gateway.client, &alias_keys)
+        });
         let mut has_progress = false;
         if !requests.payment_lookups.is_empty() || !requests.marker_lookups.is_empty() {
             Box::pin(self.cancel_late_predecessors(open, &requests)).await;
@@ -238,6 +264,16 @@ impl OpenMessage {
                     let text = format!("the marker that claims its id is not proved: {error}");
                     self.set_status(index, report_pending(text));
                 }
+            }
+        }
+        // The next round repeats a lookup that fails.
+        if let Some(alias_lookup) = alias_lookup
+            && let Ok(outcomes) = alias_lookup.await
+        {
+            for (alias, key) in requests.alias_lookups.iter().zip(&alias_keys) {
+                open.rounds
+                    .view
+                    .record_alias(*alias, outcomes.get(key).copied());
             }
         }
         (open.rounds.candidates).retain(|candidate| !refused_indexes.contains(&candidate.index));
