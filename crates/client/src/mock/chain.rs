@@ -168,10 +168,15 @@ impl Chain {
 
     /// Returns the execution votes of `f + 1`, or those of a quorum for a block that is stamped in the past.
     pub fn prove_slot(&self, finalized: &FinalizedBlock) -> Arc<SlotProof> {
-        let (keys, mut slot_proof) = (&self.keys, self.keys.prove_slot(finalized));
-        let age_ms = get_unix_time_ms().saturating_sub(slot_proof.header.timestamp_ms);
+        let age_ms = get_unix_time_ms().saturating_sub(finalized.block.get_header().timestamp_ms);
         let has_quorum = (self.lag_ms.load(Ordering::Relaxed) > 0 || age_ms > QUORUM_AGE_MS)
             && !self.withholds_quorum.load(Ordering::Relaxed);
+        self.sign_slot_proof(finalized, has_quorum)
+    }
+
+    /// Returns the execution votes of a quorum or of `f + 1`.
+    pub fn sign_slot_proof(&self, finalized: &FinalizedBlock, has_quorum: bool) -> Arc<SlotProof> {
+        let (keys, mut slot_proof) = (&self.keys, self.keys.prove_slot(finalized));
         if let ExecutionProof::Votes { signatures, .. } =
             &mut Arc::make_mut(&mut slot_proof).execution
             && has_quorum

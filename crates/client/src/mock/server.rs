@@ -69,6 +69,13 @@ impl Validator {
             path if behavior == Behavior::ForbiddenBlocks && path.starts_with("/v1/blocks") => {
                 Err(StatusCode::FORBIDDEN)
             }
+            path if let Behavior::MissingHistory(first_slot) = behavior
+                && (path.strip_prefix("/v1/checkpoints/"))
+                    .map_or(get_parameter("from"), |slot| slot.parse().ok())
+                    .is_some_and(|slot| slot < first_slot.0) =>
+            {
+                Err(StatusCode::SERVICE_UNAVAILABLE)
+            }
             "/v1/transfers" if matches!(behavior, Behavior::UnprovedCoverage { .. }) => {
                 Err(StatusCode::TOO_MANY_REQUESTS)
             }
@@ -129,7 +136,11 @@ impl Validator {
                     _ => slot.trim_end_matches("/proof").parse().map(Slot),
                 };
                 self.get_block(slot.expect("the client sends a slot"), behavior)
-                    .and_then(|block| borsh::to_vec(&self.chain.prove_slot(&block)).ok())
+                    .map(|block| match behavior {
+                        Behavior::QuorumSlotProofs => self.chain.sign_slot_proof(&block, true),
+                        _ => self.chain.prove_slot(&block),
+                    })
+                    .and_then(|proof| borsh::to_vec(&proof).ok())
                     .ok_or(StatusCode::NOT_FOUND)
             }
             "/v1/blocks" => {
