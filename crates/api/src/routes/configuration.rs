@@ -48,7 +48,6 @@ async fn respond_with_bytes(
     Ok(build_response(format.get_content_type(), body))
 }
 
-/// Like [`respond_with_bytes`], for the JSON encoding of the result of `job`.
 /// Reads a change or a record, and charges the memory in which its decoder buffers each value of a tagged type.
 async fn read_change_body(context: &Context, body: Body) -> Result<Bytes, ApiError> {
     let body = read_body(context, body, MAX_BODY_BYTES).await?;
@@ -61,6 +60,7 @@ async fn read_change_body(context: &Context, body: Body) -> Result<Bytes, ApiErr
     Ok(body)
 }
 
+/// Like [`respond_with_bytes`], for the JSON encoding of the result of `job`.
 async fn respond_with_job<T: serde::Serialize>(
     context: &Context,
     job: impl FnOnce(&State) -> Result<T, ApiError> + Send + 'static,

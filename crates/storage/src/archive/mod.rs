@@ -34,7 +34,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
 use delmora_types::{
-    BodyHashes, CoinPublicKey, FinalizedBlock, Hash, ReceiptPaths, Slot, TransferKey,
+    BodyHashes, ChainSnapshot, CoinPublicKey, FinalizedBlock, Hash, Outcome, ReceiptPaths, Slot,
+    TransferKey,
 };
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
@@ -75,8 +76,8 @@ struct FailedRead {
 struct Files {
     segments: SegmentWriter,
     catalog: CatalogFiles,
-    /// The encoded chain state after the catalog's last slot.
-    chain_state: Vec<u8>,
+    /// The chain state after the catalog's last slot. It shares its totals with the later states.
+    chain_state: ChainSnapshot,
 }
 
 /// Never held during I/O.
@@ -97,6 +98,8 @@ struct State {
     adopting_slot: Option<Slot>,
     /// Restored bytes that exceed the local budget, or that no eviction step has measured yet.
     unevicted_restored_bytes: u64,
+    /// Whether a block was restored since the last eviction step began.
+    has_new_restored_blocks: bool,
     /// What each scrub pass has spent beyond the budgets of its steps, by tier and depth.
     scrub_excess_costs: [[u64; 2]; 2],
     /// The bytes of the blocks committed since the last scrub step of each tier.
@@ -172,6 +175,10 @@ impl Archive {
 
     pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
         self.read_slot(slot, Segment::read_block_summary)
+    }
+
+    pub fn read_outcomes(&self, slot: Slot) -> Result<Vec<Outcome>> {
+        self.read_slot(slot, Segment::read_outcomes)
     }
 
     pub fn read_locator(&self, slot: Slot) -> Result<Option<Locator>> {

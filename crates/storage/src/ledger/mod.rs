@@ -2,6 +2,7 @@
 
 mod assertions;
 mod background;
+mod cold_verification;
 mod configuration_proofs;
 mod index;
 mod options;
@@ -207,6 +208,9 @@ impl Ledger {
         if finalized.block.get_byte_size() >= LARGE_BLOCK_BYTES {
             self.request_archive_sync();
         }
+        if self.is_eviction_requested() {
+            self.request_run(BackgroundTask::ArchiveEvict);
+        }
         Ok(finalized)
     }
 
@@ -250,6 +254,12 @@ impl Ledger {
         if self.shared.index.get_frozen_slot().is_some() {
             self.request_run(BackgroundTask::IndexMaintain);
         }
+    }
+
+    /// Returns whether the restoration of old blocks waits for [`BackgroundTask::ArchiveEvict`]. The
+    /// next append then starts that task's thread, if there is one, without its pause.
+    pub fn is_eviction_requested(&self) -> bool {
+        (self.shared.archive).is_eviction_requested(self.shared.options.max_unevicted_bytes)
     }
 
     fn request_run(&self, requested: BackgroundTask) {
