@@ -247,6 +247,12 @@ impl CheckQueue {
             is_coverage: matches!(assertion, Assertion::Coverage(_)),
         };
         let queue = &mut self.requesters.entry(key).or_default().queue;
+        let deadline_ms = context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS;
+        // One signature answers both requests. Repeats could otherwise displace every other assertion.
+        if let Some(queued) = (queue.iter_mut()).find(|queued| queued.assertion == assertion) {
+            queued.deadline_ms = deadline_ms;
+            return;
+        }
         if queue.len() == max_length {
             queue.pop_front();
         }
@@ -258,7 +264,7 @@ impl CheckQueue {
         };
         queue.push_back(QueuedAssertion {
             assertion,
-            deadline_ms: context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS,
+            deadline_ms,
             end_ms,
         });
     }
