@@ -15,3 +15,5 @@ A claim can become false while it is attested, and a member can cause that at wi
 **Cost.** 14 instead of 16 assertions of single clients are open at a time. A certificate's path shows that other clients had expiries, and roughly how many.
 
 **What stays.** A bank at its cap, with a fast clock or with a far-dated import still lacks the proof from its statement, and uses assertions. Claims that need the history, and over 127 of one client, are not shared.
+`clients_with_hundreds_of_expiries_share_an_assertion` is expected to fail. Sharing up to 255 claims would serve 20 such clients at a time instead of 14, and up to double their claims (calculated). It was not built, since only a run at scale would show which weighs more.
+The test shows that cause, and not the delay of [KB470](kb470-expired-backlog-starves-new-transfers.md) itself.

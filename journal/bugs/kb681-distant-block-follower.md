@@ -14,4 +14,5 @@
 
   An earlier run, while tests used the same cores, lagged by up to 5.3 s.
 - **Tests.** `only_a_response_that_its_send_buffer_limits_gets_stripes`, `stripes_yield_the_chain_in_order`, `stripes_release_no_false_block`.
+  Two mutations passed those: never switching to stripes, and not verifying a striped block's certificate. `a_response_that_its_send_buffer_limits_continues_in_stripes` and `a_block_that_is_checked_ahead_of_its_turn_needs_a_quorum` fail for them.
 - **Cost.** Up to six further connections and blocks in flight, and one request for a proof for each block.
