@@ -150,6 +150,9 @@ impl Pool {
             if let Err(error) = result {
                 self.record_failure(endpoint, error);
             }
+            if let Err(RequestError::Timeout(_)) = result {
+                self.connections[endpoint].record_silence();
+            }
         }
         results.iter().any(Result::is_ok)
     }

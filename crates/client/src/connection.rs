@@ -21,6 +21,7 @@ use http::request::Builder as RequestBuilder;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use http_body_util::Full;
 use hyper::body::Incoming;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
@@ -33,8 +34,8 @@ use crate::error::RequestError;
 use crate::tls::TlsClient;
 use crate::{Endpoint, Error};
 
-/// The limit on JSON with a chain or slot proof, whose decoder can buffer 65 bytes for each byte.
-const MAX_PROOF_JSON_BYTES: usize = 1 << 20;
+/// The limit on a response with a chain or slot proof, whose JSON decoder can buffer 65 bytes for each byte.
+const MAX_PROOF_BYTES: usize = 1 << 20;
 const MAX_STATUS_BYTES: usize = 4 << 20;
 /// A timeout runs in steps, so that a pause of this process uses up one step and does not count as the validator's failure.
 const TIMEOUT_STEP_COUNT: u32 = 4;
@@ -62,6 +63,7 @@ pub(crate) struct Connection {
     pub base_url: String,
     connector: Connector,
     budget: BodyBudget,
+    silent_read_count: Mutex<Option<u64>>,
     /// By slot modulo the length.
     proof_request_locks: [tokio::sync::Mutex<()>; 8],
 }
@@ -105,6 +107,7 @@ impl Connection {
                 tls,
             }),
             budget: BodyBudget::default(),
+            silent_read_count: Mutex::default(),
             proof_request_locks: Default::default(),
         })
     }
@@ -163,6 +166,16 @@ impl Connection {
         }
     }
 
+    /// Records a timeout, for [`Self::is_silent`].
+    pub fn record_silence(&self) {
+        *self.silent_read_count.lock() = Some(self.get_received_bytes());
+    }
+
+    /// Returns whether no byte has arrived since [`Self::record_silence`].
+    pub fn is_silent(&self) -> bool {
+        *self.silent_read_count.lock() == Some(self.get_received_bytes())
+    }
+
     /// Returns the bytes that have arrived, also those of an incomplete HTTP/2 frame.
     pub fn get_received_bytes(&self) -> u64 {
         self.connector.get_read_count()
@@ -212,7 +225,7 @@ impl Connection {
 
     /// Like [`Self::get_json`], for a type that holds a chain or slot proof.
     pub async fn get_proof_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
-        self.get_limited_json(path, MAX_PROOF_JSON_BYTES).await
+        self.get_limited_json(path, MAX_PROOF_BYTES).await
     }
 
     async fn get_limited_json<T: DeserializeOwned>(
@@ -284,6 +297,11 @@ impl Connection {
 
     pub async fn get_binary(&self, path: &str) -> Result<Bytes, RequestError> {
         self.record_response(read_body(self.open_stream(path).await?, MAX_RESPONSE_BYTES).await)
+    }
+
+    /// Like [`Self::get_binary`], for a slot proof.
+    pub async fn get_proof_binary(&self, path: &str) -> Result<Bytes, RequestError> {
+        self.record_response(read_body(self.open_stream(path).await?, MAX_PROOF_BYTES).await)
     }
 
     pub async fn post_binary(&self, path: &str, body: Bytes) -> Result<Bytes, RequestError> {

@@ -15,7 +15,7 @@ use crate::config::{describe_validator, list_observer_endpoints};
 use crate::connection::Connection;
 use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
-use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
+use crate::failover::timing::get_read_timeout;
 use crate::failover::{EndpointIndex, Failure, HOME};
 use crate::hedge_budget::HedgeBudget;
 use crate::tls::TlsClient;
@@ -161,11 +161,6 @@ impl Pool {
     pub fn record_failure(&self, endpoint: EndpointIndex, error: &RequestError) {
         tracing::debug!("{}", self.describe_failure(endpoint, error));
         self.failures.lock()[endpoint] = Some((Instant::now(), error.clone()));
-    }
-
-    /// Returns whether the last failure of `endpoint` is a timeout within the last [`REQUEST_TIMEOUT`].
-    pub fn has_recent_timeout(&self, endpoint: EndpointIndex) -> bool {
-        matches!(&self.failures.lock()[endpoint], Some((time, RequestError::Timeout(_))) if time.elapsed() < REQUEST_TIMEOUT)
     }
 
     pub fn describe_failure(

@@ -41,7 +41,7 @@ pub(crate) async fn request_slot_proof(
     slot: Slot,
 ) -> Result<Arc<SlotProof>, RequestError> {
     let bytes = pool.connections[endpoint]
-        .get_binary(&format!("/v1/slots/{slot}/proof"))
+        .get_proof_binary(&format!("/v1/slots/{slot}/proof"))
         .await?;
     let mut proof: Arc<SlotProof> =
         Arc::new(borsh::from_slice(&bytes).map_err(RequestError::from_invalid)?);

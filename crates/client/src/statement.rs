@@ -99,8 +99,16 @@ impl PartReader for StatementReader {
             }
             if let Some(part) = part {
                 let (pool, endpoint) = (&self.link.pool, self.link.endpoint);
-                pool.check_known_signers(part.get_last_slot())?;
-                confirm_old_proof(pool, endpoint, &part.last_slot_proof).await?;
+                // The last part can have its head proved by a later slot than its end.
+                for frame in &part.frames {
+                    if let StatementFrame::Start(StatementStart { slot_proof, .. })
+                    | StatementFrame::Proof(HeadProof { slot_proof, .. })
+                    | StatementFrame::End(slot_proof) = frame
+                    {
+                        pool.check_known_signers(slot_proof.header.slot)?;
+                        confirm_old_proof(pool, endpoint, slot_proof).await?;
+                    }
+                }
                 return Ok(Part {
                     tip: Tip::from(&part.last_slot_proof.header),
                     item: part,

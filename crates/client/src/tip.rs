@@ -203,11 +203,19 @@ pub(crate) async fn wait_for_current_slot(pool: &Pool) -> Result<Slot, Error> {
     Ok(stamped_slot.max(stated_slot).max(highest_slot))
 }
 
-/// Returns the highest slot that an endpoint proves within [`TIP_TIMEOUT`]. It skips those that have just timed out.
+/// Returns the highest slot that an endpoint proves within [`TIP_TIMEOUT`]. It skips those that have sent
+/// nothing since a timeout; the other requests of the same read show when they recover.
 async fn find_highest_slot(pool: &Pool) -> Slot {
+    let ask_endpoint = async |endpoint| {
+        let result = apply_timeout(TIP_TIMEOUT, request_tip(pool, endpoint)).await;
+        if let Err(RequestError::Timeout(_)) = result {
+            pool.connections[endpoint].record_silence();
+        }
+        result
+    };
     let requests = (0..pool.connections.len())
-        .filter(|endpoint| !pool.has_recent_timeout(*endpoint))
-        .map(|endpoint| apply_timeout(TIP_TIMEOUT, request_tip(pool, endpoint)));
+        .filter(|endpoint| !pool.connections[*endpoint].is_silent())
+        .map(ask_endpoint);
     let tips = join_all(requests).await.into_iter().flatten();
     let mut highest_tip = pool.highest_tip.lock();
     *highest_tip = tips.fold(*highest_tip, Tip::max);

@@ -167,6 +167,21 @@ fn a_response_has_no_more_shared_parts_than_its_results_can_use() {
         "receipt table: expected at most 1",
     );
 
+    // The table follows the result, the list of its slot proof and the empty list of attestations.
+    let proof_bytes =
+        borsh::object_length(&response.results[0].receipt.as_ref().unwrap().slot_proof).unwrap();
+    let (one_row, transfers_start) = (response.encode(), 4 + result_bytes + 4 + proof_bytes + 4);
+    let padded = [
+        &one_row[..transfers_start],
+        &100_000_u32.to_be_bytes(),
+        &[0; 100_000],
+    ]
+    .concat();
+    assert_error_contains(
+        SubmitResponse::decode(&padded),
+        "transfers: expected at most",
+    );
+
     (response.results[0].receipt, response.results[0].transfer) = (None, None);
     let bytes = response.encode();
     for (list_offset, field) in [(8, "slot proofs"), (4, "attestations")] {

@@ -85,7 +85,7 @@ impl PartReader for BlockReader {
         let proof = cursor.chain.get_proof().expect("a slot is proved").clone();
         let tip = Tip::from(blocks[blocks.len() - 1].block.get_header());
         if !cursor.is_executed {
-            self.confirm_signers(tip, &proof).await?;
+            self.confirm_signers(&blocks, &proof).await?;
         }
         Ok(Part {
             tip,
@@ -97,17 +97,28 @@ impl PartReader for BlockReader {
 }
 
 impl BlockReader {
-    /// Fails if the signers of `proof`, or of a block through `tip`, may be of a set that has ended.
-    async fn confirm_signers(&self, tip: Tip, proof: &ChainProof) -> Result<(), RequestError> {
-        let pool = &self.link.pool;
-        pool.check_known_signers(tip.slot)?;
+    /// Fails if the signers of `proof`, or of the `blocks` in the range, may be of a set that has ended.
+    async fn confirm_signers(
+        &self,
+        blocks: &[FinalizedBlock],
+        proof: &ChainProof,
+    ) -> Result<(), RequestError> {
+        let (pool, last_slot) = (&self.link.pool, self.cursor.last_slot);
+        let is_in_range =
+            |block: &&FinalizedBlock| last_slot.is_none_or(|last| block.link.slot <= last);
+        let block = blocks
+            .iter()
+            .rfind(is_in_range)
+            .expect("a part starts in the range");
+        pool.check_known_signers(blocks[blocks.len() - 1].link.slot)?;
         let history = pool.verifier.get_history();
         match proof {
             ChainProof::Checkpoint(checkpoint)
-                if !checkpoint.has_quorum(history.get_signers(tip.slot).0) =>
+                if !checkpoint.has_quorum(history.get_signers(checkpoint.slot).0) =>
             {
-                let chain_hash = Some(checkpoint.chain_hash);
-                confirm_old_outcomes(pool, self.link.endpoint, tip, chain_hash).await
+                let (tip, chain_hash) =
+                    (Tip::from(block.block.get_header()), block.link.chain_hash);
+                confirm_old_outcomes(pool, self.link.endpoint, tip, Some(chain_hash)).await
             }
             _ => Ok(()),
         }

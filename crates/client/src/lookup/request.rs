@@ -1,5 +1,6 @@
 //! One lookup at one validator.
 
+use bytes::Bytes;
 use delmora_types::api::{LookupRequest, TransferResult, TransferStatus, Verdict};
 use delmora_types::{AbsenceClaim, MemberId, TransferKey};
 
@@ -18,13 +19,22 @@ pub(crate) async fn request_results(
     keys: &[LookupKey],
     has_receipts: bool,
 ) -> Result<Vec<TransferResult>, RequestError> {
+    let response = send_lookup(pool, endpoint, keys, has_receipts).await?;
+    decode_results(pool, endpoint, &response, keys.len()).await
+}
+
+async fn send_lookup(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    keys: &[LookupKey],
+    has_receipts: bool,
+) -> Result<Bytes, RequestError> {
     let claims = Vec::from_iter(keys.iter().map(|key| AbsenceClaim::from(*key)));
     let body = LookupRequest::encode_claims(&claims);
     let path = format!("/v1/lookups?deadlines=true&receipts={has_receipts}");
-    let response = pool.connections[endpoint]
+    pool.connections[endpoint]
         .post_binary(&path, body.into())
-        .await?;
-    decode_results(pool, endpoint, &response, keys.len()).await
+        .await
 }
 
 /// Looks up a new id of `debtor_member`, which needs neither a block nor the history.
@@ -43,7 +53,9 @@ pub(super) async fn request_lookups(
     endpoint: EndpointIndex,
     keys: &[LookupKey],
 ) -> Result<Vec<IdState>, RequestError> {
-    let mut results = request_results(pool, endpoint, keys, true).await?;
+    // It stays charged to the validator, which can delay the verification.
+    let response = send_lookup(pool, endpoint, keys, true).await?;
+    let mut results = decode_results(pool, endpoint, &response, keys.len()).await?;
     let verify_results = |results: &mut [TransferResult]| -> delmora_types::Result<Vec<_>> {
         let mut verifier = ResultVerifier::new(&pool.verifier);
         (keys.iter().zip(results))

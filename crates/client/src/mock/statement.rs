@@ -133,10 +133,13 @@ impl Validator {
             Behavior::WithheldProofs | Behavior::SparseProofs | Behavior::UnprovedFalseAmounts
         );
         if let Some((_, path)) = build_proof(slot).filter(|_| has_proof) {
-            frames.push(StatementFrame::Proof(HeadProof {
-                path,
-                slot_proof: slot_proof.clone(),
-            }));
+            let forged = (behavior == Behavior::ForgedHeadProofs)
+                .then(|| self.get_block(slot, Behavior::FalseConfigurations));
+            let slot_proof = (forged.flatten()).map_or_else(
+                || slot_proof.clone(),
+                |block| self.chain.keys.prove_slot(&block),
+            );
+            frames.push(StatementFrame::Proof(HeadProof { path, slot_proof }));
         }
         frames.extend((range.to == Some(slot)).then_some(StatementFrame::End(slot_proof)));
         frames

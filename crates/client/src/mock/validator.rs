@@ -97,6 +97,8 @@ pub enum Behavior {
     WithheldEntries,
     /// Starts statements with the proof of their first slot, in place of the one before.
     LateStartProofs,
+    /// Proves the heads of statements with `f + 1` signatures on another commitment, and their ends correctly.
+    ForgedHeadProofs,
     /// Sends statements without their proofs.
     WithheldProofs,
     /// Proves only the last slot of a statement, and follows the API otherwise.

@@ -92,3 +92,56 @@ async fn a_validator_that_denies_its_lag_does_not_hide_a_slower_current_one() {
     let slot = start_client(&network).wait_for_current_slot().await;
     assert!(slot.unwrap() > old_slot);
 }
+
+/// KB13. The last part has two slot proofs, and the first proves its entries.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_end_does_not_confirm_a_forged_proof_of_old_entries() {
+    let network = MockNetwork::start_in_past(4, 120_000).await;
+    network.wait_for_block(Slot(1)).await;
+    network.set_behavior(0, Behavior::ForgedHeadProofs);
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        config.read_timeout = Duration::ZERO;
+    });
+    let error = read_stream(&client, true, Slot(1))
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains("a quorum has signed other outcomes"),
+        "{error}"
+    );
+}
+
+/// Returns a halted chain without a quorum's votes, and its last anchored slot. The mock streams no checkpoint of that.
+async fn halt_without_quorum_votes() -> (MockNetwork, Client, Slot) {
+    let network = MockNetwork::start_in_past(4, 120_000).await;
+    network.withhold_quorum_votes();
+    network.set_halted(true);
+    let block_count = 9 + network.get_finalized_slot().0 % 2;
+    network.finalize_with_lags(&vec![120_000; block_count as usize]);
+    let anchored_slot = network.get_finalized_slot().saturating_sub(8);
+    let client = start_client_with(&network, |config| config.read_timeout = Duration::ZERO);
+    (network, client, anchored_slot)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_of_old_blocks_needs_no_quorum_for_the_slots_after_it() {
+    let (_network, client, slot) = halt_without_quorum_votes().await;
+    let mut follower = client.follow_blocks(slot, Some(slot));
+    assert!(follower.next_block().await.unwrap().is_some());
+}
+
+/// KB1018. A validator proves a statement or a state only by its last slot.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the anchored slots are not released"]
+async fn a_statement_releases_its_anchored_slots_in_a_halt_without_a_quorum_of_votes() {
+    let (network, client, _) = halt_without_quorum_votes().await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::SparseProofs));
+    let last_slot = Some(network.get_finalized_slot());
+    let mut follower = client.follow_statement(MemberId(0), Slot(1), last_slot);
+    follower
+        .next_part()
+        .await
+        .expect("the anchored slots are not released");
+}

@@ -226,3 +226,19 @@ async fn a_lookup_with_a_clock_that_is_ahead_does_not_wait_for_a_hung_validator(
     let lookup = lookup.expect("the lookup waits for the clock's lead");
     assert_eq!(lookup, Ok(Lookup::Unknown));
 }
+
+/// The first read waits for the frozen validator, and later ones only once it has answered again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_validator_does_not_delay_every_read_of_the_current_slot() {
+    let network = MockNetwork::start(4).await;
+    network.set_behavior(3, Behavior::Silent);
+    let (client, started_at) = (start_client(&network), tokio::time::Instant::now());
+    for _ in 0..20 {
+        client.wait_for_current_slot().await.unwrap();
+    }
+    let time = started_at.elapsed();
+    assert!(
+        time < Duration::from_secs(20),
+        "every read waited: {time:?}"
+    );
+}

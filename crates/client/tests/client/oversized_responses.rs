@@ -180,6 +180,14 @@ async fn a_receipt_whose_proof_is_padded_with_later_slots_is_fetched_from_anothe
     assert!(byte_count < 10_000, "the receipt has {byte_count} bytes");
 }
 
+/// Returns a client whose only endpoint is `url`.
+fn start_lone_client(network: &MockNetwork, url: String, read_timeout: Duration) -> Client {
+    start_client_with(network, |config| {
+        config.endpoints.truncate(1);
+        (config.endpoints[0].url, config.read_timeout) = (url, read_timeout);
+    })
+}
+
 /// Returns a body that stalls after `byte_count` bytes.
 fn build_stalled_body(byte_count: usize) -> BoxStream<'static, Bytes> {
     let chunks = stream::repeat(Bytes::from(vec![b' '; 1 << 16])).take(byte_count >> 16);
@@ -192,10 +200,7 @@ async fn a_chain_proof_has_a_small_limit() {
     let network = MockNetwork::start(4).await;
     let build_body = || build_stalled_body(2 << 20);
     let url = start_server("/v1/checkpoints/1", 200, build_body).await;
-    let client = start_client_with(&network, |config| {
-        config.endpoints.truncate(1);
-        (config.endpoints[0].url, config.read_timeout) = (url, Duration::from_secs(5));
-    });
+    let client = start_lone_client(&network, url, Duration::from_secs(5));
     let error = client.fetch_anchor(Slot(1)).await.unwrap_err().to_string();
     assert!(error.contains("exceeds 1048576 bytes"), "{error}");
 }
@@ -206,10 +211,7 @@ async fn the_unfinished_results_of_one_validator_share_a_limit() {
     let network = MockNetwork::start(4).await;
     let build_body = || build_stalled_body(90 << 20);
     let url = start_server("/v1/lookups", 200, build_body).await;
-    let client = start_client_with(&network, |config| {
-        config.endpoints.truncate(1);
-        (config.endpoints[0].url, config.read_timeout) = (url, Duration::ZERO);
-    });
+    let client = start_lone_client(&network, url, Duration::ZERO);
     let keys = Vec::from_iter((0..1000).map(|_| build_key(generate_transfer_id())));
     let (first, second) = tokio::join!(
         client.look_up_transfers(&keys),
@@ -217,4 +219,18 @@ async fn the_unfinished_results_of_one_validator_share_a_limit() {
     );
     let errors = format!("{:?} {:?}", first.err(), second.err());
     assert!(errors.contains("unfinished responses"), "{errors}");
+}
+
+/// KB1013.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_proof_has_a_small_limit() {
+    let network = MockNetwork::start(4).await;
+    let url = start_server("/v1/slots/1/proof", 200, || build_stalled_body(2 << 20)).await;
+    let client = start_lone_client(&network, url, Duration::from_secs(5));
+    let error = client
+        .fetch_slot_proof(Slot(1))
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(error.contains("exceeds 1048576 bytes"), "{error}");
 }

@@ -51,3 +51,23 @@ fn a_declined_transfer_does_not_wait_its_timeout_for_a_validator_that_is_down() 
         assert_eq!(network.abandoned.get(&id), Some(&AbandonReason::Declined));
     }
 }
+
+/// Each transfer is declined, and so referred, in a request of its own.
+#[test]
+fn the_referrals_of_a_halt_end_soon_after_it() {
+    let mut network = start_declining_network(Behavior::Honest);
+    (
+        network.is_halted,
+        network.interval_ms,
+        network.has_seal_schedules,
+    ) = (true, 10, false);
+    network.run_for(20_000);
+    network.is_halted = false;
+    let resumed_ms = network.now_ms;
+    network.drain_transfers();
+    let drain_ms = network.now_ms - resumed_ms;
+    assert!(
+        network.abandoned.is_empty() && drain_ms <= 4000,
+        "{drain_ms} ms"
+    );
+}

@@ -85,6 +85,7 @@ pub struct Network {
     pub retry_after: Option<Duration>,
     /// The time to each deadline, which only the client heeds.
     pub validity: Option<Duration>,
+    pub has_seal_schedules: bool,
     is_bank_stalled: bool,
     pub now_ms: u64,
     pub latencies_ms: BTreeMap<TransferId, u64>,
@@ -157,6 +158,7 @@ impl Network {
             interval_ms,
             retry_after: None,
             validity: None,
+            has_seal_schedules: true,
             is_bank_stalled: false,
             now_ms: 0,
             latencies_ms: BTreeMap::new(),
@@ -465,7 +467,8 @@ impl Network {
                 let answers = transfers.iter().map(build_answer).collect::<Option<_>>()?;
                 Response::Submit {
                     answers,
-                    seal_schedule: Some(build_seal_schedule(open.arrival_ms, self.now_ms)),
+                    seal_schedule: (self.has_seal_schedules)
+                        .then(|| build_seal_schedule(open.arrival_ms, self.now_ms)),
                     retry_after: self.retry_after,
                 }
             }

@@ -11,6 +11,9 @@ use crate::merkle::{self, TreeKind, hash_transfer_leaf};
 use crate::multiproof::{PartialTree, build_multiproof};
 use crate::{Error, Hash, OutcomeProof, Result, Sibling, Signature, Slot, Transfer, bundle, codec};
 
+/// Bounds a table's encoding of one transfer, with the header and the path of its bundle.
+const MAX_TRANSFER_BYTES: usize = Transfer::MAX_BYTE_SIZE + (4 << 10);
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum LeafContent {
     /// The reader knows the body.
@@ -149,7 +152,17 @@ pub(crate) fn read_table(
     reader: &mut impl Read,
     max_row_count: usize,
 ) -> io::Result<Vec<TableRow>> {
-    let mut transfers = Transfer::decode_all(codec::read_bytes(reader)?.into())?.into_iter();
+    let (bytes, max_bytes) = (
+        codec::read_bytes(reader)?,
+        max_row_count.saturating_mul(MAX_TRANSFER_BYTES),
+    );
+    ensure!(
+        bytes.len() <= max_bytes,
+        "transfers",
+        "expected at most {max_bytes} bytes, found {}",
+        bytes.len()
+    );
+    let mut transfers = Transfer::decode_all(bytes.into())?.into_iter();
     let mut rows = Vec::with_capacity(transfers.len().min(max_row_count));
     for _ in 0..codec::read_u32(reader)? {
         let encoded = EncodedBatch::read_fields(reader, max_row_count - rows.len())?;

@@ -12,6 +12,8 @@ const REPEAT_DELAY: Duration = Duration::from_millis(250);
 /// Referrals are outside the window, so only this many repeated ones are open, and one starts in each `REPEAT_GAP`.
 const MAX_REPEATED_COUNT: usize = 8;
 const REPEAT_GAP: Duration = Duration::from_millis(60);
+/// Waiting referrals are merged up to this many transfers.
+const MAX_MERGED_COUNT: usize = 500;
 
 #[derive(Clone, PartialEq, Eq)]
 pub(in crate::failover) struct Referral {
@@ -43,7 +45,12 @@ impl Referral {
             max_faults,
             standby_count,
             is_repeated: false,
-            ends_at,
+            // The referrals of one second can then share their requests.
+            ends_at: Time::from_secs(
+                ends_at
+                    .as_secs()
+                    .saturating_add((ends_at.subsec_nanos() > 0).into()),
+            ),
         }
     }
 
@@ -86,6 +93,12 @@ impl Backlog {
         if is_held && is_in_time {
             (referral.remaining, referral.is_repeated) =
                 (std::mem::take(&mut referral.holders), true);
+            let has_room = |ids: &[TransferId]| ids.len() + transfers.len() <= MAX_MERGED_COUNT;
+            if let Some((_, ids, _)) = (self.waiting_referrals.iter_mut())
+                .find(|(_, ids, other)| *other == referral && has_room(ids))
+            {
+                return ids.extend(transfers);
+            }
             let last_at = self
                 .waiting_referrals
                 .back()
