@@ -58,8 +58,9 @@ If a halt prevents the quorum's votes, or all validators restart in it, rows of 
 
 **Fix.** The same rule now covers each part of a stream of blocks or of a statement, accounts and positions. Before version 4, such a part waits until every endpoint was asked for configurations: streams never did that, so one retired validator sufficed beside honest listed ones.
 Tests: `old_outcomes_in_a_stream_need_the_proof_of_a_quorum` and `every_endpoint_is_asked_for_configurations_before_old_outcomes_of_version_3`. Accounts and positions have no test of their own.
+The first version confirmed only a part's last proof. A model tester then hid three payments with a forged head before a true end frame. Every proof of a part is now confirmed: `a_true_end_does_not_confirm_a_forged_proof_of_old_entries`.
 
-**Cost.** As for receipts. A read through the last slots of a halt fails from a minute later if those have no quorum's votes. Observers execute the blocks, and are exempt.
+**Cost.** As for receipts. A read through the last slots of a halt fails from a minute later if those have no quorum's votes ([KB1018](kb1018-reads-fail-in-a-long-halt.md)). Observers execute the blocks, and are exempt.
 
 **Remains.** Fresh blocks, and slots before version 4. By reading, "fresh" is not limited to the set's last minute: retired keys can co-sign a true header, if the remaining validators' signatures complete their old quorum.
 A client that has never asked for configurations then accepts their outcome for it. The commands ask at their start.

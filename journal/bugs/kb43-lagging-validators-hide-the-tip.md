@@ -40,8 +40,8 @@ Other reads no longer stop at the first tip that is stamped in the future. Test:
 
 That remainder was wider than it had to be: the faulty validator only had to answer first.
 
-**Fix.** `wait_for_current_slot` also asks every listed validator for its proved tip, and waits 1 s for each that has not just timed out. Test: `a_validator_that_denies_its_lag_does_not_hide_a_slower_current_one`.
+**Fix.** `wait_for_current_slot` also asks every listed validator for its proved tip, and waits 1 s for each, unless it has sent nothing since a timeout. Test: `a_validator_that_denies_its_lag_does_not_hide_a_slower_current_one`.
 
-**Cost.** Two more requests to each listed validator, during the same wait. A frozen one extends that wait to 1 s.
+**Cost.** Two more requests to each listed validator, during the same wait. A frozen one extends that wait to 1 s, once. A model tester found that the first version did so in every call: `a_frozen_validator_does_not_delay_every_read_of_the_current_slot`.
 
 **Remains.** The case of the expected failure: no listed validator is current and answers within 1 s.

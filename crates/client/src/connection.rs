@@ -296,12 +296,21 @@ impl Connection {
     }
 
     pub async fn get_binary(&self, path: &str) -> Result<Bytes, RequestError> {
-        self.record_response(read_body(self.open_stream(path).await?, MAX_RESPONSE_BYTES).await)
+        self.get_with_limit(path, MAX_RESPONSE_BYTES).await
+    }
+
+    /// Like [`Self::get_binary`], but a response over `max_bytes` is invalid.
+    pub async fn get_with_limit(
+        &self,
+        path: &str,
+        max_bytes: usize,
+    ) -> Result<Bytes, RequestError> {
+        self.record_response(read_body(self.open_stream(path).await?, max_bytes).await)
     }
 
     /// Like [`Self::get_binary`], for a slot proof.
     pub async fn get_proof_binary(&self, path: &str) -> Result<Bytes, RequestError> {
-        self.record_response(read_body(self.open_stream(path).await?, MAX_PROOF_BYTES).await)
+        self.get_with_limit(path, MAX_PROOF_BYTES).await
     }
 
     pub async fn post_binary(&self, path: &str, body: Bytes) -> Result<Bytes, RequestError> {

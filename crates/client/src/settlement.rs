@@ -8,6 +8,7 @@ use delmora_types::api::{
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::GovernanceRecord;
 use delmora_types::settlement::{AgentAction, AgentRecord, Cycle};
+use delmora_types::size_limits::get_max_state_bytes;
 use delmora_types::{MemberId, Slot, ToSigningKey};
 use futures_util::future::join_all;
 use http::StatusCode;
@@ -198,7 +199,22 @@ impl Client {
         let pool = &self.history_pool;
         let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
         let request_state = async |endpoint: EndpointIndex| {
-            let body = pool.connections[endpoint].get_binary(path).await?;
+            let body = loop {
+                let history = pool.verifier.get_history();
+                let (known, limits) = (history.get_latest(), history.get_message_limits());
+                let max_bytes = get_max_state_bytes(limits, known.get_members().len());
+                // A later configuration can have more members.
+                match pool.connections[endpoint]
+                    .get_with_limit(path, max_bytes)
+                    .await
+                {
+                    Err(error)
+                        if pool
+                            .explain_failure(endpoint, &error, known.get_number())
+                            .await => {}
+                    result => break result?,
+                }
+            };
             let mut received =
                 ReceivedState::decode_body(&body).map_err(RequestError::from_invalid)?;
             let verify = || pool.verifier.accept_slot_proof(&mut received.slot_proof);

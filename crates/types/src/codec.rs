@@ -111,6 +111,19 @@ pub(crate) fn read_short_list<T: BorshDeserialize, R: Read>(
     read_items(count, reader)
 }
 
+/// Like [`read_short_list`], for Borsh's own encoding of a vector.
+pub(crate) fn read_short_vec<const MAX_COUNT: usize, T: BorshDeserialize, R: Read>(
+    reader: &mut R,
+) -> Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    ensure!(
+        count <= MAX_COUNT,
+        "length",
+        "expected at most {MAX_COUNT}, found {count}"
+    );
+    read_items(count, reader)
+}
+
 pub(crate) fn read_items<T: BorshDeserialize, R: Read>(
     item_count: usize,
     reader: &mut R,

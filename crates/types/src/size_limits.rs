@@ -1,6 +1,7 @@
 //! Upper bounds on the encodings that validators and clients receive.
 
 use crate::governance::revoked_keys::RevokedKeys;
+use crate::settlement::{MAX_CLOSED_CYCLE_COUNT, MAX_CURRENCY_COUNT};
 use crate::{Configuration, IndexUpdate, Parameters, PublicKey, Signature, TotalsPart, Transfer};
 
 /// A transfer in a bundle takes no more of a block than its body.
@@ -57,6 +58,13 @@ pub const fn get_max_finalized_block_bytes(max_block_bytes: usize) -> usize {
 pub(crate) fn has_room_for_amendments(byte_count: usize, added_member_count: usize) -> bool {
     byte_count + added_member_count * (HEAD_BYTES + IDENTITY_BYTES)
         <= Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES / 2
+}
+
+/// Returns a limit on a state with all its totals in one response, if `limits` are those of `member_count` members.
+pub fn get_max_state_bytes(limits: MessageLimits, member_count: usize) -> usize {
+    let column_count = MAX_CURRENCY_COUNT * (MAX_CLOSED_CYCLE_COUNT + 2);
+    (2 * limits.max_sync_bytes + member_count * column_count * MAX_TOTALS_BYTES)
+        .min(MAX_FRAME_BYTES)
 }
 
 /// The limits on the encoding of one peer message.

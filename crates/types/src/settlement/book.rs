@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::MAX_CLOSED_CYCLE_COUNT;
 use super::account::CurrencyAccount;
 use super::totals::CurrencyCode;
 use super::totals_column::TotalsColumn;
-use crate::{MemberId, Slot};
+use crate::{MemberId, Slot, codec};
 
 /// One element for each member, in ascending order of id. States share it until it changes.
 pub(super) type Column<T> = Arc<Vec<T>>;
@@ -22,6 +23,7 @@ pub(super) struct Book {
     pub own_caps_minor: Arc<BTreeMap<MemberId, u64>>,
     pub earlier_totals: TotalsColumn,
     /// One for each cycle of the state.
+    #[borsh(deserialize_with = "codec::read_short_vec::<{ MAX_CLOSED_CYCLE_COUNT + 1 }, _, _>")]
     pub cycle_totals: Vec<TotalsColumn>,
 }
 
@@ -89,6 +91,24 @@ impl Book {
             let get_totals = |index: &Option<usize>| index.map(|index| column.get_row(index));
             let totals = old_indexes.iter().map(get_totals);
             *column = totals.map(Option::unwrap_or_default).collect();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// KB1013. An empty column takes 4 bytes in the encoding, and 40 times that in memory.
+    #[test]
+    fn a_book_with_more_columns_than_a_state_has_cycles_is_not_decoded() {
+        for (cycle_count, is_valid) in [
+            (MAX_CLOSED_CYCLE_COUNT + 1, true),
+            (MAX_CLOSED_CYCLE_COUNT + 2, false),
+        ] {
+            let book = Book::new("EUR".parse().unwrap(), Slot(1), 0, cycle_count);
+            let decoded = borsh::from_slice::<Book>(&borsh::to_vec(&book).unwrap());
+            assert_eq!(decoded.is_ok(), is_valid, "{cycle_count}");
         }
     }
 }

@@ -24,6 +24,7 @@ pub(crate) struct StoredSettlement {
     /// Oldest first. The last one is open.
     pub(super) cycles: Vec<Cycle>,
     /// In ascending order of currency.
+    #[borsh(deserialize_with = "codec::read_short_vec::<MAX_CURRENCY_COUNT, _, _>")]
     pub(super) books: Vec<Book>,
 }
 
