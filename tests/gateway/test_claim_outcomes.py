@@ -115,3 +115,17 @@ def test_a_frozen_validator_does_not_stop_the_lookup_of_aliases(network: Network
     network.validators[1].send_signal(signal.SIGSTOP)
     transactions = [write_transfer(uetr, "T", amount="2.00"), write_transfer(generate_uetr(), "U")]
     assert send_each(gateway, *transactions) == ["RJCT AM05", PAID]
+
+
+@pytest.mark.parametrize(
+    "violation",
+    [(">1.00<", ">1,00<"), ("<Othr><Id>A</Id></Othr>", "<Othr>A</Othr>"), ("Dt>2", "Dt>x2"), ("CdtrAcct>", "Account>")],
+)
+def test_a_resend_with_misread_terms_is_not_rejected(shared_network: Network, violation: tuple[str, str]) -> None:
+    """KB1071."""
+    gateway, uetr = shared_network.gateways[0], generate_uetr()
+    account = wrap_text("CdtrAcct/Id/Othr/Id", "A")
+    paid, resend = (
+        write_transfer(form_uetr, uetr[:8]).replace("</Cdtr>", f"</Cdtr>{account}") for form_uetr in (None, uetr)
+    )
+    assert send_each(gateway, paid, resend.replace(*violation), resend) == [PAID, "PDNG NARR", PAID]

@@ -1,15 +1,19 @@
 """No request takes a gateway over 1 GiB or ends it."""
 
 import contextlib
+import http.client
 import os
 import random
 import re
+import resource
+import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from iso_messages import NAMESPACE_PREFIX, Payment, build_pacs008, generate_uetr, parse_document, post_message
+from known_bugs import KnownBugError, assert_result
 from network import WAIT_TIMEOUT_S, Network, Server, fetch_body, send_request
 from plain_messages import wrap_text, write_message, write_return
 
@@ -81,6 +85,25 @@ def test_the_memory_of_returns_that_share_one_identifier_is_linear(network: Netw
     ]
     assert fetch_body(f"{gateway.url}/payments", write_message(*returns)).count(b"<TxSts>ACSC") == count
     assert gateway.read_peak_memory_bytes() < MAX_MEMORY_BYTES * count // 10_000
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB1072: each message reads all claims of its payment")
+def test_thousands_of_single_returns_of_one_payment_are_paid_together(network: Network) -> None:
+    """The bound on the memory holds."""
+    gateway, uetr, count = network.add_gateway(0), generate_uetr(), 4_000
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as cleanup:
+        connections = []
+        gateway.send_signal(signal.SIGSTOP)
+        for number in range(count):
+            connections.append(http.client.HTTPConnection(gateway.url.removeprefix("http://"), timeout=WAIT_TIMEOUT_S))
+            cleanup.callback(connections[-1].close)
+            message = write_message(write_return(uetr, f"R{number}", "1", str(count), wrap_text("OrgnlTxId", "T")))
+            connections[-1].request("POST", "/payments", message)
+        gateway.send_signal(signal.SIGCONT)
+        are_all_paid = all([b"<TxSts>ACSC" in connection.getresponse().read() for connection in connections])
+    assert gateway.read_peak_memory_bytes() < MAX_MEMORY_BYTES // 2
+    assert_result(are_all_paid, True, False)
 
 
 def mutate_bytes(data: bytes, generator: random.Random) -> bytes:

@@ -19,6 +19,7 @@ use crate::date_markers::IdKinds;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
 use crate::open_bytes::MAX_OPEN_BYTES;
+use crate::payments::MAX_OPEN_LOOKUP_COUNT;
 use crate::payments::alias_lookups::AliasLookups;
 use crate::payments::detached::DetachedPayments;
 use crate::payments::open_claims::OpenClaims;
@@ -62,6 +63,7 @@ pub struct Gateway {
     pub(crate) id_kinds: IdKinds,
     pub(crate) open_claims: OpenClaims,
     pub(crate) alias_lookups: AliasLookups,
+    pub(crate) predecessor_lookups: Semaphore,
     pub(crate) detached_payments: DetachedPayments,
     pub(crate) statement: StatementReader,
     pub(crate) open_bytes: Arc<Semaphore>,
@@ -98,6 +100,7 @@ impl Gateway {
             id_kinds: IdKinds::default(),
             open_claims: OpenClaims::default(),
             alias_lookups: AliasLookups::default(),
+            predecessor_lookups: Semaphore::new(MAX_OPEN_LOOKUP_COUNT),
             detached_payments: DetachedPayments::default(),
             statement: StatementReader::new(client.clone(), member_key.id),
             open_bytes: Arc::new(Semaphore::new(MAX_OPEN_BYTES)),

@@ -25,6 +25,7 @@ use self::comparison::{Comparison, IdUse};
 use self::detached::ResendKey;
 pub(crate) use self::plan::Plan;
 use self::plan::{CANCELLATION_TIMEOUT, Cancellation, OpenMessage, RETRY_DELAY};
+pub(crate) use self::predecessors::MAX_OPEN_LOOKUP_COUNT;
 use self::predecessors::OpenCandidates;
 use crate::details::DetailsError;
 use crate::directory::Directory;
@@ -257,8 +258,7 @@ impl OpenMessage {
         for (index, reason) in plan.rejections {
             self.set_status(index, Status::Rejected(reason));
         }
-        for index in plan.early_indexes {
-            let cause = "its dated id is not valid yet: it is more than an eighth of deduplication_window_ms ahead; send it again then";
+        for (index, cause) in plan.unclaimed {
             self.set_status(index, report_pending(cause));
         }
         let cancel_all = async |cancellations: Vec<Cancellation>| {
@@ -380,6 +380,7 @@ impl Gateway {
         let mut plan = Plan::default();
         let instructions = list_instructions(message, |date| self.uses_dated_ids(date));
         plan.first_id = instructions.first().and_then(|instruction| instruction.id);
+        let term_certainties = message.list_term_certainties();
         for (index, instruction) in instructions.into_iter().enumerate() {
             let Some(id) = instruction.id else {
                 (plan.rejections).push((
@@ -390,6 +391,23 @@ impl Gateway {
                 ));
                 continue;
             };
+            // Its claims would miss a paid form.
+            if let Some(reason) = message
+                .rejection
+                .as_ref()
+                .filter(|_| !term_certainties[index])
+                && let identifiers = message.get_identifiers(index)
+                && identifiers
+                    .return_id
+                    .or(identifiers.transaction_id)
+                    .is_some()
+            {
+                let cause = format!(
+                    "correct it under the same ids, since it may be a resend of a paid payment: {reason}"
+                );
+                plan.unclaimed.push((index, cause));
+                continue;
+            }
             let result = match (operation, instruction.rejection) {
                 (Operation::Cancel, _) => {
                     Err(Reason::new(ReasonCode::Cancelled, "it is cancelled"))
@@ -413,7 +431,10 @@ impl Gateway {
                 .is_some_and(|time_ms| time_ms > get_unix_time_ms() + window_ms / 8);
             match candidate.claims.is_empty() {
                 true => plan.add_action(index, self.build_key(id), candidate.action),
-                false if is_early => plan.early_indexes.push(index),
+                false if is_early => {
+                    let cause = "its dated id is not valid yet: it is more than an eighth of deduplication_window_ms ahead; send it again then";
+                    plan.unclaimed.push((index, cause.into()))
+                }
                 false => plan.candidates.push(candidate),
             }
         }
@@ -467,7 +488,7 @@ impl Gateway {
             + plan.cancellations.len()
             + plan.rejections.len()
             + plan.candidates.len()
-            + plan.early_indexes.len()
+            + plan.unclaimed.len()
             + plan.resends.len();
         let open = Arc::new(OpenMessage {
             gateway: self,

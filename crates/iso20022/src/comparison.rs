@@ -9,7 +9,7 @@ use crate::element::Element;
 use crate::grammar::ElementType;
 use crate::plain::format_uetr;
 use crate::transaction::{find_identifier, list_agent_ids};
-use crate::validation::parse_date;
+use crate::validation::{parse_date, validate_element};
 use crate::{Message, MessageKind};
 
 /// The elements that name a payment, its date and its two members. The gateway compares what they mean.
@@ -27,6 +27,16 @@ const NAMING_ELEMENTS: [&str; 10] = [
 ];
 /// The other elements that a message may state once for all its transactions. A resend may have another group.
 const GROUP_ELEMENTS: [&str; 3] = ["PmtTpInf", "OrgnlGrpInf", "RtrRsnInf"];
+/// The elements by which a resend with other identifiers is recognized, beside its amount.
+const TERM_ELEMENTS: [&str; 7] = [
+    "PmtId",
+    "RtrId",
+    "OrgnlTxId",
+    "OrgnlEndToEndId",
+    "IntrBkSttlmDt",
+    "DbtrAcct",
+    "CdtrAcct",
+];
 /// The original groups of a pacs.028 that are compared with each payment.
 const MAX_GROUP_COUNT: usize = 16;
 
@@ -64,6 +74,20 @@ fn collect_values<'a>(element: &'a Element, values: &mut Vec<&'a str>) {
 fn has_known_children(element: &Element, element_type: Option<&ElementType>) -> bool {
     element_type.is_some_and(|parent| {
         (element.children.iter()).all(|child| parent.find_child(&child.name).is_some())
+    })
+}
+
+/// Returns whether `element` has only known children, and those of `names` are valid.
+fn has_valid_children(
+    element: &Element,
+    element_type: Option<&ElementType>,
+    names: &[&str],
+) -> bool {
+    (element.children.iter()).all(|child| {
+        (element_type.and_then(|parent| parent.find_child(&child.name))).is_some_and(|child_type| {
+            !names.contains(&&*child.name)
+                || validate_element(&mut child.clone(), child_type).is_ok()
+        })
     })
 }
 
@@ -192,6 +216,24 @@ impl Message {
         has_known_children(self.get_document().get_body(), self.get_body_type())
             && !self.transactions.is_empty()
             && (0..self.transactions.len()).all(is_certain)
+    }
+
+    /// Returns, for each transaction, whether no error can have changed its identifiers, date, amount or accounts.
+    pub fn list_term_certainties(&self) -> Vec<bool> {
+        if self.rejection.is_none() {
+            return vec![true; self.transactions.len()];
+        }
+        let header_type = (self.get_body_type()).and_then(|body| body.find_child("GrpHdr"));
+        let is_header_certain = (self.get_document().get_body().find_element("GrpHdr"))
+            .is_some_and(|header| has_valid_children(header, header_type, &TERM_ELEMENTS));
+        let amount_name = self.get_kind().get_amount_names().0;
+        let names = [&TERM_ELEMENTS[..], &[amount_name]].concat();
+        Vec::from_iter((0..self.transactions.len()).map(|index| {
+            let element = self.get_element(index);
+            element.find_element(amount_name).is_some()
+                && has_valid_children(element, self.get_transaction_type(), &names)
+                && (is_header_certain || element.find_element("IntrBkSttlmDt").is_some())
+        }))
     }
 
     /// Returns whether transaction `index` has the values of the one of `paid`, in any spelling and in any

@@ -30,6 +30,9 @@ use crate::statuses::{describe_limit_exceeded, report_pending};
 /// That bounds the rounds of many payments that differ only in their UETRs. A form without one matches the paid one.
 const MAX_DISTINCT_COUNT: usize = 3;
 
+/// It is small, so that the model covers a check of only the first returns.
+const MIN_CHECKED_RETURN_COUNT: usize = 2;
+
 /// The aliases of one permanent id, which is a recurring reference if it has several.
 const MAX_ALIAS_COUNT: usize = 4;
 
@@ -783,6 +786,25 @@ impl<'a> Evaluation<'a> {
         if self.has_specific_rejection() || self.candidate.action.is_err() {
             return Ok(());
         }
+        // Once the first ones leave no room, the others need not be read.
+        let mut count = MIN_CHECKED_RETURN_COUNT;
+        while count < self.earlier_returns.len() {
+            self.check_first_returns(own, first_index, count)?;
+            if self.has_specific_rejection() {
+                return Ok(());
+            }
+            count *= 4;
+        }
+        self.check_first_returns(own, first_index, self.earlier_returns.len())
+    }
+
+    /// Like [`Self::check_return_limit`], for the first `count` of the earlier returns.
+    fn check_first_returns(
+        &mut self,
+        own: ClaimedAmount,
+        first_index: usize,
+        count: usize,
+    ) -> Result<(), Interruption> {
         let limit = (self.candidate.return_limit.as_ref()).map(ClaimedAmount::from);
         let is_covered = |amounts: &HashMap<Id, ClaimedAmount>| {
             let sum_minor: u128 = (amounts.values().chain([&own]))
@@ -796,7 +818,7 @@ impl<'a> Evaluation<'a> {
                 })
         };
         let (mut amounts, mut open_returns) = (HashMap::new(), Vec::new());
-        for (index, (sequence, winner)) in self.earlier_returns.iter().enumerate() {
+        for (index, (sequence, winner)) in self.earlier_returns[..count].iter().enumerate() {
             match self.find_predecessor(*sequence, winner) {
                 // An unused id with an alias can still pay other content.
                 Predecessor::Paid(_, amount)

@@ -218,6 +218,8 @@ struct Model {
     waiting: Vec<(usize, Requests)>,
     /// The payment of each marker that a gateway has open.
     open_claims: HashMap<(usize, Id), Id>,
+    /// The most predecessors that one round has looked up.
+    max_predecessor_count: usize,
     /// The id that decides each transaction, and the reason if it submitted a cancellation.
     decisions: BTreeMap<FormIndex, (Id, Option<Reason>)>,
 }
@@ -257,6 +259,7 @@ impl Model {
             events: Vec::new(),
             waiting: Vec::new(),
             open_claims: HashMap::new(),
+            max_predecessor_count: 0,
             decisions: BTreeMap::new(),
         }
     }
@@ -442,6 +445,11 @@ impl Model {
                 marker.claimant.id
             })
         });
+        let predecessors = requests
+            .payment_lookups
+            .values()
+            .filter(|is_predecessor| **is_predecessor);
+        self.max_predecessor_count = self.max_predecessor_count.max(predecessors.count());
         request.is_only_waiting = request.open_markers.is_empty();
         request.lookups = Some(requests);
         self.events.push(Event::LookUp(number));
@@ -882,10 +890,9 @@ fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
     });
 }
 
-/// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.
-fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
+/// Returns a model with `return_count` returns of 1, all of one payment of `original_amount_minor`.
+fn build_return_model(return_count: usize, original_amount_minor: u64) -> Model {
     let mut model = Model::new(0, Faults::default());
-    let return_count = batches.iter().flatten().count();
     model.payments = Vec::from_iter((0..return_count).map(|reference| Payment {
         is_return: true,
         reference,
@@ -894,9 +901,31 @@ fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
         has_transaction_id: true,
         can_change_date: false,
         amount_minor: 1,
-        original_amount_minor: return_count as u64,
+        original_amount_minor,
         is_over_cap: false,
     }));
+    model
+}
+
+/// KB1073. Each return read all earlier ones in every round.
+#[test]
+fn returns_beyond_their_limit_read_only_the_first_ones() {
+    let mut model = build_return_model(300, 4);
+    model.add_request(0, Vec::from_iter(0..300), false);
+    model.run_events(0);
+    model.check_outcomes();
+    assert_eq!(model.count_payments().iter().sum::<u64>(), 4);
+    assert!(
+        model.max_predecessor_count <= 32,
+        "{}",
+        model.max_predecessor_count
+    );
+}
+
+/// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.
+fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
+    let return_count = batches.iter().flatten().count();
+    let mut model = build_return_model(return_count, return_count as u64);
     for payments in batches {
         model.add_request(0, payments, false);
     }

@@ -28,8 +28,8 @@ pub(crate) struct Plan {
     pub(super) cancellations: Vec<Cancellation>,
     /// The transactions without an id, which no gateway signs.
     pub(super) rejections: Vec<(usize, Reason)>,
-    /// The transactions whose claims cannot be submitted yet.
-    pub(super) early_indexes: Vec<usize>,
+    /// The transactions whose claims cannot be submitted, each with the cause.
+    pub(super) unclaimed: Vec<(usize, String)>,
     /// The transactions that are paid or cancelled after their claims.
     pub(super) candidates: Vec<Candidate>,
     /// The transactions that an earlier request decides.

@@ -21,6 +21,9 @@ const OUTCOME_BYTES: usize = 250;
 /// The outcomes that the reservation of a transaction covers.
 const RESERVED_OUTCOME_COUNT: usize = 8;
 
+/// The ids and markers that all messages look up at once. Each result has a receipt of a few kB.
+pub(crate) const MAX_OPEN_LOOKUP_COUNT: usize = 32_768;
+
 /// The candidates of a message, between its rounds.
 pub(super) struct OpenCandidates {
     rounds: ClaimRounds,
@@ -223,6 +226,21 @@ impl OpenMessage {
         }
     }
 
+    /// Extends the message's reservation to `added_count` further outcomes. If that fails, it drops all candidates.
+    fn reserve_outcomes(&self, open: &mut OpenCandidates, added_count: usize) -> bool {
+        let count = open.rounds.view.outcome_count + added_count;
+        let added_bytes = count.saturating_sub(open.reserved_outcome_count) * OUTCOME_BYTES;
+        if added_bytes > 0 && self.source.open_bytes.add_bytes(added_bytes).is_err() {
+            let cause = "too many payments are open to read its predecessors; send it again";
+            for candidate in open.rounds.candidates.drain(..) {
+                self.set_status(candidate.index, report_pending(cause));
+            }
+            return false;
+        }
+        open.reserved_outcome_count = open.reserved_outcome_count.max(count);
+        true
+    }
+
     /// Serves `requests`. After `deadline`, it drops a candidate whose marker is refused. Returns whether the
     /// candidates have learned anything.
     async fn run_round(
@@ -239,6 +257,13 @@ impl OpenMessage {
                 submissions.push((position, marker.sequence, marker.number, result));
                 payment_id
             });
+        let lookup_count = requests.payment_lookups.len() + requests.marker_lookups.len();
+        if !self.reserve_outcomes(
+            open,
+            submissions.len() + lookup_count + requests.alias_lookups.len(),
+        ) {
+            return true;
+        }
         let alias_keys = Vec::from_iter((requests.alias_lookups.iter()).map(|(id, number)| {
             gateway.build_key(Sequence::for_alias(*id).derive_marker_id(*number))
         }));
@@ -248,8 +273,10 @@ impl OpenMessage {
                 .queue_keys(&gateway.client, &alias_keys)
         });
         let mut has_progress = false;
-        if !requests.payment_lookups.is_empty() || !requests.marker_lookups.is_empty() {
+        if lookup_count > 0 {
             Box::pin(self.cancel_late_predecessors(open, &requests)).await;
+            let permit_count = lookup_count.min(MAX_OPEN_LOOKUP_COUNT) as u32;
+            let _permits = gateway.predecessor_lookups.acquire_many(permit_count).await;
             has_progress = Box::pin(self.follow_predecessors(&mut open.rounds, &requests)).await;
         }
         let mut refused_indexes = HashSet::new();
@@ -314,19 +341,6 @@ impl OpenMessage {
     ) -> Option<Plan> {
         while !open.rounds.candidates.is_empty() && Instant::now() < deadline + CANCELLATION_TIMEOUT
         {
-            let outcome_count = open.rounds.view.outcome_count;
-            if outcome_count > open.reserved_outcome_count {
-                let added_bytes = (outcome_count - open.reserved_outcome_count) * OUTCOME_BYTES;
-                if self.source.open_bytes.add_bytes(added_bytes).is_err() {
-                    let cause =
-                        "too many payments are open to read its predecessors; send it again";
-                    for candidate in &open.rounds.candidates {
-                        self.set_status(candidate.index, report_pending(cause));
-                    }
-                    break;
-                }
-                open.reserved_outcome_count = outcome_count;
-            }
             let is_large = open.rounds.candidates.len() > MAX_INLINE_ITEM_COUNT;
             match run_work(is_large, || open.rounds.plan_round()) {
                 Round::Decided(decided) => return Some(self.build_decided_plan(decided, deadline)),
