@@ -122,27 +122,42 @@ async fn send_rows(
     batch_id: Option<&str>,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
-    let (keys, now_ms, mut indexes) = (
-        collect_secret_keys(network, rows)?,
-        get_unix_time_ms(),
-        Vec::new(),
-    );
+    let (keys, now_ms) = (collect_secret_keys(network, rows)?, get_unix_time_ms());
     check_submitted_rows(network, rows).await?;
+    let (mut indexes, mut later_indexes) = (Vec::new(), Vec::new());
     for (row, index) in rows.iter_rows().zip(0..) {
-        let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) else {
-            indexes.push(index);
-            continue;
+        match row.date_ms > Some(now_ms) {
+            true => later_indexes.push(index),
+            false => indexes.push(index),
+        }
+    }
+    let mut conflict_line = None;
+    let mut write_later_result = |row: &Row, result: Option<PaymentResult>| {
+        let result = match result.filter(|result| is_conflict(row, result)) {
+            Some(conflict) => RowResult::from_payment(Subject::Row(row), conflict, network),
+            None => {
+                let date = TimeMs(row.date_ms.expect("its date has not come"));
+                let reason = format!(
+                    "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
+                );
+                RowResult::new(RowStatus::NotSent, reason)
+            }
         };
-        let reason = format!(
-            "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
-        );
-        writer.write_result(
-            Subject::Row(&row),
-            RowResult::new(RowStatus::NotSent, reason),
-        )?;
+        writer.write_result(Subject::Row(row), result)
+    };
+    // A reused id stops the other rows, whatever its own date is.
+    if batch_id.is_none() && !indexes.is_empty() && !later_indexes.is_empty() {
+        let (client, later_rows) = (network.start_client()?, (rows, &mut later_indexes));
+        let write_used = |row: &Row, result| write_later_result(row, Some(result));
+        conflict_line = (remove_used_rows(&client, later_rows, Operation::Submit, write_used)
+            .await)
+            .with_context(OutcomeOpen::before_sending)?;
+    }
+    for index in later_indexes {
+        write_later_result(&rows.get_row(index as usize), None)?;
     }
     let batch = batch_id.map(|name| (name, rows));
-    let subjects = Subjects::Rows(rows, indexes);
+    let subjects = (Subjects::Rows(rows, indexes), conflict_line);
     send_subjects(network, operation, subjects, batch, &keys, writer).await
 }
 
@@ -154,6 +169,7 @@ pub async fn cancel_rows(
     mut writer: ResultWriter,
 ) -> Result<Summary> {
     let keys = collect_secret_keys(network, rows)?;
+    check_submitted_rows(network, rows).await?;
     let queries = Vec::from_iter(rows.iter_rows().map(|row| IdQuery {
         reference: (*row.reference).into(),
         key: (&row.unsigned).into(),
@@ -166,7 +182,7 @@ pub async fn cancel_rows(
             None => indexes.push(index),
         }
     }
-    let subjects = Subjects::Rows(rows, indexes);
+    let subjects = (Subjects::Rows(rows, indexes), None);
     let batch = batch_id.map(|name| (name, rows));
     send_subjects(network, Operation::Cancel, subjects, batch, &keys, writer).await
 }
@@ -187,7 +203,7 @@ pub async fn cancel_id(
     send_subjects(
         network,
         Operation::Cancel,
-        Subjects::Id(query),
+        (Subjects::Id(query), None),
         None,
         &keys,
         writer,
@@ -208,11 +224,12 @@ pub async fn migrate_member(network: &Network, member: MemberId) -> Result<()> {
         .await?)
 }
 
+/// `conflict_line` is that of a row outside `subjects` whose id has paid other content.
 /// `batch` is the name and all rows of a file without ids. After a timeout or a failure of the key, the client gets no further payment.
 async fn send_subjects(
     network: &Network,
     operation: Operation,
-    mut subjects: Subjects<'_>,
+    (mut subjects, mut conflict_line): (Subjects<'_>, Option<u64>),
     batch: Option<(&str, &dyn Rows)>,
     keys: &SecretKeys,
     mut writer: ResultWriter,
@@ -257,16 +274,16 @@ async fn send_subjects(
         };
     // The marker of a batch has checked its rows, and a single row has no others to stop.
     let is_checked = operation != Operation::Cancel && batch.is_none() && subjects.get_count() > 1;
-    let mut unsent_reason = None;
     if is_checked && let Subjects::Rows(rows, indexes) = &mut subjects {
         let write_used = |row: &Row, result| write_result(Subject::Row(row), result, None);
-        let conflict_line = remove_used_rows(&client, (*rows, indexes), operation, write_used)
+        let line = remove_used_rows(&client, (*rows, indexes), operation, write_used)
             .await
             .with_context(OutcomeOpen::before_sending)?;
-        unsent_reason = conflict_line.map(|line| format!(
-            "this run sent no row, because the id of line {line} has paid other content. Correct or remove each row that is `conflict`, and keep the ids of the others"
-        ));
+        conflict_line = conflict_line.into_iter().chain(line).min();
     }
+    let unsent_reason = conflict_line.map(|line| format!(
+        "this run sent no row, because the id of line {line} has paid other content. Correct or remove each row that is `conflict`, and keep the ids of the others"
+    ));
     let (has_failed, taken_count) = (Cell::new(false), Cell::new(0));
     let payments = (subjects.iter_payments().take_while(|_| !has_failed.get()))
         .inspect(|_| taken_count.update(|count| count + 1));

@@ -230,3 +230,14 @@ async fn a_row_that_a_gateway_may_have_paid_under_another_id_is_not_missing() {
     }
     assert_eq!(count_differences().await, (1, 0, 2));
 }
+
+/// KB1074.
+#[tokio::test]
+async fn a_changed_form_of_a_paid_reference_is_not_cancelled() {
+    let fixture = Fixture::start_with_payments(&format_file("R100"), 0).await;
+    assert_invalid(
+        fixture.cancel_text(&format_file("100"), 0).await,
+        "changed form",
+    );
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use delmora_banking::results::Summary;
 use delmora_banking::row_result::RowStatus::*;
-use delmora_banking::submit::{retry_rows, write_rows};
+use delmora_banking::submit::{retry_rows, submit_rows, write_rows};
 use delmora_client::mock::Behavior;
 use delmora_client::{Error, Resolution, make_dated_id};
 use delmora_types::api::TransferStatus;
@@ -458,4 +458,18 @@ async fn a_file_is_paid_while_only_one_listed_validator_answers() {
     (1..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::SlowLookups(0)));
     let text = format!("{HEADER}RENT,1,6,EUR\nFEE,1,7,EUR\n");
     assert_counts(fixture.submit_text(&text, 5).await, &[(Finalized, 2)]);
+}
+
+/// KB1075.
+#[tokio::test]
+async fn a_reused_id_in_a_row_whose_date_has_not_come_stops_its_file() {
+    let fixture = Fixture::start_with_payments(RENT, 5).await;
+    let text = format!("{HEADER}RENT,1,6,EUR\nLATER,1,8,EUR\nFEE,1,7,EUR\n");
+    let mut rows = fixture.parse_rows(&text, 0, None);
+    for row in &mut rows[..2] {
+        row.date_ms = Some(fixture.get_date_ms(0) + convert_age_to_ms(1));
+    }
+    let summary = submit_rows(&fixture.network, &rows, None, fixture.create_writer()).await;
+    assert_counts(summary, &[(Conflict, 1), (NotSent, 2)]);
+    assert_eq!(fixture.list_paid_amounts().await, [5]);
 }
