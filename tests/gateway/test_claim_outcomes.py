@@ -49,12 +49,14 @@ def test_a_recognized_resend_keeps_its_status_after_its_claims_have_expired(tmp_
     """KB1067."""
     window_s = 40
     with start_network(tmp_path / "devnet", "--deduplication-window-ms", str(window_s * 1000)) as network:
-        gateway = network.gateways[0]
-        forms = [write_transfer(uetr, "TX-1") for uetr in (generate_uetr(), None)]
+        gateway, uetr = network.gateways[0], generate_uetr()
+        forms = [write_transfer(form_uetr, "TX-1") for form_uetr in (uetr, None)]
+        # Together they share a claim also on a slow machine, and either can be the paid one.
         with ThreadPoolExecutor() as executor:
             assert list(executor.map(lambda form: send_each(gateway, form), forms)) == [[PAID]] * 2
+        resend = forms[network.read_statement(0)[0]["id"] == uetr]
         time.sleep(window_s)
-        assert send_each(gateway, *forms) == send_each(gateway, *forms, path="/cancellations") == [PAID] * 2
+        assert send_each(gateway, resend) == send_each(gateway, resend, path="/cancellations") == [PAID]
         assert len(network.read_statement(0)) == 1
 
 
