@@ -15,7 +15,7 @@ use crate::config::{describe_validator, list_observer_endpoints};
 use crate::connection::Connection;
 use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
-use crate::failover::timing::get_read_timeout;
+use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
 use crate::failover::{EndpointIndex, Failure, HOME};
 use crate::hedge_budget::HedgeBudget;
 use crate::tls::TlsClient;
@@ -139,7 +139,14 @@ impl Pool {
 
     /// Returns how many validators must refuse a request: f + 1, or all that are listed.
     pub fn count_required_refusals(&self) -> usize {
-        (self.verifier.get_configuration().get_max_faults() + 1).min(self.connections.len())
+        let endpoints =
+            (0..self.connections.len()).filter(|endpoint| self.is_authoritative(*endpoint));
+        (self.verifier.get_configuration().get_max_faults() + 1).min(endpoints.count())
+    }
+
+    /// Returns whether a refusal by `endpoint` counts. No `f` bounds the observers, so theirs does only without validators.
+    pub fn is_authoritative(&self, endpoint: EndpointIndex) -> bool {
+        endpoint >= self.observer_count || self.observer_count == self.connections.len()
     }
 
     pub fn list_regions(&self) -> Vec<String> {
@@ -154,6 +161,11 @@ impl Pool {
     pub fn record_failure(&self, endpoint: EndpointIndex, error: &RequestError) {
         tracing::debug!("{}", self.describe_failure(endpoint, error));
         self.failures.lock()[endpoint] = Some((Instant::now(), error.clone()));
+    }
+
+    /// Returns whether the last failure of `endpoint` is a timeout within the last [`REQUEST_TIMEOUT`].
+    pub fn has_recent_timeout(&self, endpoint: EndpointIndex) -> bool {
+        matches!(&self.failures.lock()[endpoint], Some((time, RequestError::Timeout(_))) if time.elapsed() < REQUEST_TIMEOUT)
     }
 
     pub fn describe_failure(

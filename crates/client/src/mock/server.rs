@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use delmora_types::api::{
     BlockStreamItem, ConfigurationProofPage, Health, LookupRequest, StatementRange, Status,
-    SubmitResponse, ValidatorState,
+    SubmitResponse, TransferResult, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ChainProof, MemberId, PostDatedTimes, Slot, ValidatorIndex};
@@ -20,7 +20,6 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::chain::prove_slot;
 use super::validator::{Behavior, Body, POLL_INTERVAL, Validator};
 
 impl Validator {
@@ -55,7 +54,12 @@ impl Validator {
                 .split('&')
                 .find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
         };
-        let encode_results = |results| {
+        let encode_results = |mut results: Vec<TransferResult>| {
+            if behavior == Behavior::PaddedSlotProofs {
+                for receipt in results.iter_mut().flat_map(|result| &mut result.receipt) {
+                    (self.chain).pad_slot_proof(Arc::make_mut(&mut receipt.slot_proof));
+                }
+            }
             SubmitResponse { results }.encode_partially(|proofs| {
                 proofs.retain(|_| behavior != Behavior::OmittedSlotProofs);
             })
@@ -131,9 +135,11 @@ impl Validator {
                     Behavior::FirstSlotProofs => Ok(Slot(1)),
                     _ => slot.trim_end_matches("/proof").parse().map(Slot),
                 };
-                let has_quorum = behavior == Behavior::QuorumSlotProofs;
                 self.get_block(slot.expect("the client sends a slot"), behavior)
-                    .map(|block| prove_slot(&self.chain.keys, &block, has_quorum))
+                    .map(|block| match behavior {
+                        Behavior::QuorumSlotProofs => self.chain.sign_slot_proof(&block, true),
+                        _ => self.chain.prove_slot(&block),
+                    })
                     .and_then(|proof| borsh::to_vec(&proof).ok())
                     .ok_or(StatusCode::NOT_FOUND)
             }
@@ -197,6 +203,9 @@ impl Validator {
     }
 
     async fn encode_checkpoint(&self, slot: Slot, behavior: Behavior) -> Vec<u8> {
+        if let Behavior::DelayedProofs(delay) = behavior {
+            sleep(delay).await;
+        }
         loop {
             if let Some(block) = self.get_block(slot, behavior) {
                 let genesis = &self.chain.keys.genesis;

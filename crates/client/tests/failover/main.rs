@@ -1,8 +1,10 @@
 //! The failover state machine on a virtual clock.
 
 mod comparison;
+mod declines;
 mod faulty_home;
 mod flow_states;
+mod frozen_validators;
 mod lag;
 mod network;
 mod overload;
