@@ -26,8 +26,8 @@ use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
 use super::return_summary::ReturnSummaries;
 use crate::statuses::{describe_limit_exceeded, report_pending};
 
-/// After more distinct payments than this, one of which is paid, a transaction leaves its sequence without a claim.
-/// That bounds the rounds of many payments that differ only in their UETRs. A form without one matches the paid one.
+/// After more distinct payments than this, a transaction leaves its sequence without a claim if a paid one differs only
+/// in its UETR. That bounds the rounds of many such payments. A form without a UETR matches the paid one.
 const MAX_DISTINCT_COUNT: usize = 3;
 
 /// It is small, so that the model covers a check of only the first returns.
@@ -203,7 +203,7 @@ impl Candidate {
                     return None;
                 }
                 // It can still be the resend of a payment that has a UETR.
-                Some(Comparison::Different) if self.can_id_recur => {}
+                Some(Comparison::Different { .. }) if self.can_id_recur => {}
                 _ => return Some(Decision::UseId(None)),
             }
         }
@@ -442,12 +442,22 @@ impl<'a> Evaluation<'a> {
         })
     }
 
-    /// Returns whether one of `distinct_ids` is paid, after one lookup of each.
-    fn has_paid_id(&mut self, distinct_ids: &[Id]) -> Result<bool, Interruption> {
-        let outcomes = distinct_ids.iter().map(|id| self.view.get_payment(id));
-        if (outcomes.clone()).any(|outcome| matches!(outcome, Some(PaymentOutcome::Paid(_)))) {
-            return Ok(true);
+    /// Returns whether one of the first paid `distinct_ids` differs only in its UETR, after one lookup of each.
+    fn has_paid_twin(&mut self, distinct_ids: &[Id]) -> Result<bool, Interruption> {
+        let view = self.view;
+        let is_paid = |id: &&Id| matches!(view.get_payment(id), Some(PaymentOutcome::Paid(_)));
+        let paid_ids = Vec::from_iter(distinct_ids.iter().filter(is_paid).take(MAX_DISTINCT_COUNT));
+        for id in &paid_ids {
+            if self.get_compared_payment(**id)?.comparison
+                == (Comparison::Different { is_twin: true })
+            {
+                return Ok(true);
+            }
         }
+        if !paid_ids.is_empty() {
+            return Ok(false);
+        }
+        let outcomes = distinct_ids.iter().map(|id| view.get_payment(id));
         let mut result = Ok(false);
         for (id, _) in (distinct_ids.iter().zip(outcomes)).filter(|(_, outcome)| outcome.is_none())
         {
@@ -480,7 +490,7 @@ impl<'a> Evaluation<'a> {
             match outcomes.get(number).copied().flatten() {
                 None => {
                     let is_crowded = distinct_ids.len() > MAX_DISTINCT_COUNT;
-                    if is_crowded && self.has_paid_id(&distinct_ids)? {
+                    if is_crowded && self.has_paid_twin(&distinct_ids)? {
                         break;
                     }
                     let is_movable = (is_crowded || claim.subject == Subject::Return)
@@ -709,20 +719,22 @@ impl<'a> Evaluation<'a> {
                 format_id(id),
                 paid.slot
             ))),
-            (Comparison::Different, Status::Rejected(reason)) if claim.has_same_id(&winner) => {
+            (Comparison::Different { .. }, Status::Rejected(reason))
+                if claim.has_same_id(&winner) =>
+            {
                 self.reject_transaction(reason.clone());
                 self.paid_id = Some(id);
                 return Ok(());
             }
             // An unused id with an alias can still pay other content, which may be this.
-            (Comparison::Different, _)
+            (Comparison::Different { .. }, _)
                 if self.view.get_payment(&winner.id) == Some(PaymentOutcome::Open)
                     && !self.is_withdrawn(sequence, &winner) =>
             {
                 self.request_lookup(sequence, &winner, winner.id);
                 return Err(Interruption::Blocked);
             }
-            (Comparison::Different, _) => return Ok(()),
+            (Comparison::Different { .. }, _) => return Ok(()),
         };
         if let Decision::Uncompared(_) = decision {
             // Nobody then waits for its claims, or takes a cancellation of its id for a rejection.

@@ -52,6 +52,8 @@ struct Payment {
     amount_minor: u64,
     original_amount_minor: u64,
     is_over_cap: bool,
+    /// The number in its `PmtTpInf`, which no claim covers.
+    service_level: Option<usize>,
 }
 
 fn wrap_text(name: &str, text: Option<String>) -> String {
@@ -95,6 +97,11 @@ impl Payment {
                     "<PmtId><EndToEndId>NOTPROVIDED</EndToEndId>".into(),
                     wrap_text("TxId", self.has_transaction_id.then_some(reference)),
                     wrap_text("UETR", uetr) + "</PmtId>",
+                    wrap_text(
+                        "PmtTpInf",
+                        (self.service_level)
+                            .map(|level| format!("<SvcLvl><Prtry>{level}</Prtry></SvcLvl>")),
+                    ),
                     write_amount("IntrBkSttlmAmt", self.amount_minor),
                     format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr><Dbtr/>"),
                     write_agent("DbtrAgt", 0) + &write_agent("CdtrAgt", 1) + "<Cdtr/>",
@@ -149,6 +156,7 @@ fn generate_payments(generator: &mut StdRng) -> Vec<Payment> {
             },
             original_amount_minor,
             is_over_cap: false,
+            service_level: None,
         }
     }))
 }
@@ -516,7 +524,7 @@ impl Model {
         );
         let status = match &comparison {
             Comparison::Equal => Status::Settled(build_settlement(&body, 1, self.start_ms)),
-            Comparison::Different => {
+            Comparison::Different { .. } => {
                 Status::Rejected(Reason::new(ReasonCode::Duplication, "other content"))
             }
             Comparison::Unknown(cause) => report_pending(cause),
@@ -768,6 +776,7 @@ fn build_recurring_payment(number: usize) -> Payment {
         amount_minor: number as u64,
         original_amount_minor: 0,
         is_over_cap: false,
+        service_level: None,
     }
 }
 
@@ -864,6 +873,26 @@ fn a_resend_is_confirmed_whatever_else_has_its_reference() {
     });
 }
 
+/// KB1076. The payments differ only in their UETRs, and some in their service levels.
+#[test]
+fn any_of_many_similar_payments_may_lose_its_uetr() {
+    check_seeds(Faults::default(), |model| {
+        model.payments = Vec::from_iter((0..8).map(|uetr| Payment {
+            uetr,
+            service_level: Some(model.generator.random_range(0..6)),
+            ..build_recurring_payment(1)
+        }));
+        for payment in 0..8 {
+            let form = model.write_form(payment, true);
+            assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
+        }
+        let payment = model.generator.random_range(0..8);
+        let form = model.write_form(payment, false);
+        assert!(model.decide_form(payment, &form, false).is_ok());
+        assert_eq!(model.count_payments(), [1; 8]);
+    });
+}
+
 /// KB1066. The forms have one UETR and two dates, the first of which has expired.
 #[test]
 fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
@@ -903,6 +932,7 @@ fn build_return_model(return_count: usize, original_amount_minor: u64) -> Model 
         amount_minor: 1,
         original_amount_minor,
         is_over_cap: false,
+        service_level: None,
     }));
     model
 }

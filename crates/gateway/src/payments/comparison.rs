@@ -23,7 +23,10 @@ pub(crate) type IdUse = (usize, Transfer, Finality);
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Comparison {
     Equal,
-    Different,
+    Different {
+        /// Whether only their UETRs differ.
+        is_twin: bool,
+    },
     /// With the cause.
     Unknown(String),
 }
@@ -34,7 +37,7 @@ impl Comparison {
         let body = transfer.as_ref().to_body();
         match self {
             Self::Equal => report_settled(&body, finality),
-            Self::Different => Status::Rejected(describe_other_use(&body, finality)),
+            Self::Different { .. } => Status::Rejected(describe_other_use(&body, finality)),
             Self::Unknown(cause) => report_uncompared(finality, cause),
         }
     }
@@ -63,7 +66,7 @@ pub(super) fn compare_payment(
         (message.rejection.as_ref()).is_none_or(|reason| reason.code != ReasonCode::InvalidFormat);
     let creditor = directory.resolve_agent(&own.creditor_agent, ReasonCode::InvalidCreditorAgent);
     if own.amount != Some(get_amount(body)) && (is_valid || own.amount.is_some()) {
-        return Comparison::Different;
+        return Comparison::Different { is_twin: false };
     }
     let paid = match paid {
         Ok(paid) => paid,
@@ -79,10 +82,11 @@ pub(super) fn compare_payment(
             Some((left, right)) => is_same_identifier(left, right),
             None => is_optional || left == right,
         };
-    let has_same_identifiers = has_same_identifier(ids.uetr, paid_ids.uetr, true)
-        && has_same_identifier(ids.transaction_id, paid_ids.transaction_id, true)
-        && has_same_identifier(ids.end_to_end_id, paid_ids.end_to_end_id, false)
-        && has_same_identifier(ids.return_id, paid_ids.return_id, false);
+    let has_same_uetr = has_same_identifier(ids.uetr, paid_ids.uetr, true);
+    let has_same_identifiers =
+        has_same_identifier(ids.transaction_id, paid_ids.transaction_id, true)
+            && has_same_identifier(ids.end_to_end_id, paid_ids.end_to_end_id, false)
+            && has_same_identifier(ids.return_id, paid_ids.return_id, false);
     // The same UETR may come with another date, whereas another reference may recur in each period.
     let has_same_date = match (own.settlement_date, others.settlement_date) {
         _ if ids.uetr.and(paid_ids.uetr).is_some() => Some(true),
@@ -92,17 +96,17 @@ pub(super) fn compare_payment(
     };
     let has_same_terms = has_same_creditor && has_same_identifiers && has_same_date != Some(false);
     let definition = paid.get_document().get_definition();
-    Comparison::Unknown(
-        match has_same_terms && message.has_same_values(index, &paid) {
-            true if has_same_date.is_some() => return Comparison::Equal,
-            true => "only one of the two has a settlement date".into(),
-            false if !is_valid => "this message is invalid under its schema; correct it".into(),
-            false if has_same_terms && message.get_document().get_definition() != definition => {
-                format!("it was paid as {definition}; send it in that version")
-            }
-            false => return Comparison::Different,
-        },
-    )
+    let is_twin = has_same_terms && message.has_same_values(index, &paid);
+    let has_other_version = message.get_document().get_definition() != definition;
+    Comparison::Unknown(match is_twin && has_same_uetr {
+        true if has_same_date.is_some() => return Comparison::Equal,
+        true => "only one of the two has a settlement date".into(),
+        false if !is_valid => "this message is invalid under its schema; correct it".into(),
+        false if has_same_terms && has_same_uetr && has_other_version => {
+            format!("it was paid as {definition}; send it in that version")
+        }
+        false => return Comparison::Different { is_twin },
+    })
 }
 
 impl Gateway {
@@ -138,7 +142,7 @@ impl Gateway {
             if paid == Err(DetailsError::Absent)
                 && creditor.is_ok_and(|member| member != body.creditor_member)
             {
-                return Comparison::Different;
+                return Comparison::Different { is_twin: false };
             }
             let paid_ms = finality.receipt.header.timestamp_ms;
             let paid = paid.map_err(|error| error.to_string());
