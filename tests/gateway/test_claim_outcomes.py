@@ -37,12 +37,12 @@ def test_a_corrected_payment_is_not_paid_again_in_another_version(network: Netwo
 
 
 @pytest.mark.parametrize("path", ["/payments", "/cancellations"])
-def test_a_resend_is_confirmed_after_another_payment_has_used_its_reference(shared_network: Network, path: str) -> None:
+def test_a_resend_is_not_rejected_after_another_payment_has_used_its_reference(shared_network: Network, path: str) -> None:
     """KB1064."""
     gateway, reference = shared_network.gateways[0], generate_uetr()[:8]
     send_each(gateway, write_transfer(None, reference, date=get_date(-1), amount="7.00"), path=path)
     forms = [write_transfer(uetr, reference) for uetr in (generate_uetr(), None)]
-    assert send_each(gateway, *forms, *forms) == [PAID] * 4
+    assert send_each(gateway, *forms, *forms) == [PAID, "PDNG NARR"] * 2
 
 
 def test_a_recognized_resend_keeps_its_status_after_its_claims_have_expired(tmp_path: Path) -> None:
@@ -131,3 +131,30 @@ def test_a_resend_with_misread_terms_is_not_rejected(shared_network: Network, vi
         write_transfer(form_uetr, uetr[:8]).replace("</Cdtr>", f"</Cdtr>{account}") for form_uetr in (None, uetr)
     )
     assert send_each(gateway, paid, resend.replace(*violation), resend) == [PAID, "PDNG NARR", PAID]
+
+
+def test_a_resend_in_another_version_stays_open_after_its_claims_have_expired(tmp_path: Path) -> None:
+    """KB1078."""
+    window_s = 40
+    with start_network(tmp_path / "devnet", "--deduplication-window-ms", str(window_s * 1000)) as network:
+        url, time_element = network.gateways[0].url, wrap_text("AccptncDtTm", "2026-01-05T10:00:00Z")
+        later_form = write_transfer(None, "T", times=wrap_text("AddtlDtTm", time_element))
+        messages = [
+            write_message(write_transfer(generate_uetr(), "T", times=time_element)),
+            write_message(later_form, definition="pacs.008.001.13"),
+        ]
+        with ThreadPoolExecutor() as executor:
+            statuses = [status for [status] in executor.map(post_message, [url] * 2, messages)]
+        time.sleep(window_s)
+        assert post_message(url, messages[statuses.index("PDNG NARR")]) == ["PDNG NARR"]
+        assert len(network.read_statement(0)) == 1
+
+
+def test_a_status_request_is_open_if_its_reference_was_rejected_before_its_date(shared_network: Network) -> None:
+    """KB1079."""
+    gateway, reference = shared_network.gateways[0], generate_uetr()[:8]
+    assert send_each(gateway, write_transfer(None, reference), path="/cancellations") == ["RJCT DS02"]
+    group = wrap_text("OrgnlGrpInf", wrap_text("OrgnlMsgId", "1") + wrap_text("OrgnlMsgNmId", "pacs.008.001.08"))
+    for day_count, expected in [(-1, "RJCT DS02"), (2, "PDNG NARR")]:
+        terms = wrap_text("OrgnlTxId", reference) + wrap_text("OrgnlTxRef/IntrBkSttlmDt", get_date(day_count))
+        assert post_message(gateway.url, build_pacs028(group + terms)) == [expected]

@@ -258,25 +258,14 @@ def test_partial_returns_that_meet_at_two_gateways_are_both_paid(bank: Bank) -> 
         assert list(executor.map(post_message, bank.urls, messages)) == [[PAID] * 1000] * 2
 
 
-@pytest.mark.parametrize(
-    "has_transaction_id",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=KnownBugError, reason="KB836: a payment without claims reads no alias"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_transaction_id", [True, False])
 def test_the_uetr_of_a_recognized_resend_pays_no_other_content(
     shared_network: Network, has_transaction_id: bool
 ) -> None:
     bank, uetr = Bank(shared_network, [shared_network.gateways[0].url]), generate_uetr()
     forms = [write_transfer(None, uetr[:8]), write_transfer(uetr, uetr[:8])]
     forms += [write_transfer(uetr, uetr[:8] if has_transaction_id else None, amount="2.00"), forms[1]]
-    assert_result(bank.send_each(*forms), [PAID, PAID, "RJCT AM05", PAID], [PAID] * 3 + ["RJCT AM05"])
+    assert bank.send_each(*forms, write_transfer(uetr)) == [PAID, PAID, "RJCT AM05", PAID, PAID]
 
 
 @pytest.mark.parametrize("batch_size", [200, 50, 1])

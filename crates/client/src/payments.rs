@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use delmora_types::api::MAX_KEYS_PER_LOOKUP;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     IdKind, MemberId, Parameters, SigningKey, ToSigningKey, Transfer, TransferBody, TransferKey,
@@ -11,7 +10,6 @@ use delmora_types::{
 use self::chain::Operation;
 use self::run::Run;
 pub(crate) use self::walk::Walk;
-use crate::identity::Selection;
 use crate::signing::sign_without_blocking;
 use crate::{
     Client, Error, Finality, Lookup, LookupKey, MigrationProgress, Payment, PaymentResult,
@@ -270,28 +268,7 @@ impl Client {
         &self,
         keys: &[TransferKey],
     ) -> Result<Vec<Option<(Transfer, Finality)>>, Error> {
-        self.select_markers(keys, Selection::All).await
-    }
-
-    /// Like [`Self::look_up_markers`], for the markers that one validator states to know. It waits for no other.
-    pub async fn find_hinted_markers(
-        &self,
-        keys: &[TransferKey],
-    ) -> Result<Vec<Option<(Transfer, Finality)>>, Error> {
-        let mut uses = Vec::with_capacity(keys.len());
-        // A longer list would only be sampled.
-        for keys in keys.chunks(MAX_KEYS_PER_LOOKUP) {
-            uses.extend(self.select_markers(keys, Selection::Used).await?);
-        }
-        Ok(uses)
-    }
-
-    async fn select_markers(
-        &self,
-        keys: &[TransferKey],
-        selection: Selection,
-    ) -> Result<Vec<Option<(Transfer, Finality)>>, Error> {
-        let uses = self.get_identity().look_up_markers(keys, selection).await?;
+        let uses = self.get_identity().look_up_markers(keys).await?;
         Ok(Vec::from_iter(uses.into_iter().map(|id_use| {
             id_use.map(|id_use| (id_use.transfer, *id_use.finality))
         })))

@@ -429,13 +429,13 @@ impl Gateway {
             // Its id cannot be used or cancelled yet, so a later form would wait in vain for its claims.
             let is_early = (self.build_key(id).get_time_ms())
                 .is_some_and(|time_ms| time_ms > get_unix_time_ms() + window_ms / 8);
-            match candidate.claims.is_empty() {
-                true => plan.add_action(index, self.build_key(id), candidate.action),
-                false if is_early => {
+            match (is_early, candidate.claims.is_empty()) {
+                (true, true) => plan.add_action(index, self.build_key(id), candidate.action),
+                (true, false) => {
                     let cause = "its dated id is not valid yet: it is more than an eighth of deduplication_window_ms ahead; send it again then";
                     plan.unclaimed.push((index, cause.into()))
                 }
-                false => plan.candidates.push(candidate),
+                (false, _) => plan.candidates.push(candidate),
             }
         }
         Ok(plan)

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::details::{DetailsError, get_amount};
 use crate::directory::Directory;
 use crate::gateway::Gateway;
-use crate::instruction::derive_id;
+use crate::instruction::{convert_time, derive_id, get_last_date};
 use crate::payments::comparison::{is_date_at, is_same_identifier};
 use crate::statuses::{report_cancelled, report_limit_exceeded, report_pending, report_settled};
 
@@ -61,6 +61,13 @@ fn report_paid(
         "the id paid {} {amount} in slot {slot}, but {cause}; send the payment again to compare it",
         body.currency
     ))
+}
+
+/// Returns whether transaction `index` of `request` names a reference, which can recur, and a date after its `rejection`.
+fn may_be_earlier_payment(request: &Message, index: usize, rejection: &Finality) -> bool {
+    let last_date = get_last_date(convert_time(rejection.receipt.header.timestamp_ms));
+    request.get_identifiers(index).uetr.is_none()
+        && request.transactions[index].settlement_date > Some(last_date)
 }
 
 impl Gateway {
@@ -125,6 +132,13 @@ impl Gateway {
                 Lookup::OtherUse { .. } => report_pending(
                     "a marker has used the id; send the payment again for its status",
                 ),
+                Lookup::Cancelled { finality } | Lookup::LimitExceeded { finality }
+                    if may_be_earlier_payment(message, indexes[position], &finality) =>
+                {
+                    report_pending(
+                        "the id was rejected before this date, perhaps for another payment; send the payment again for its status",
+                    )
+                }
                 Lookup::Cancelled { .. } | Lookup::LimitExceeded { .. } => {
                     let status = match lookup {
                         Lookup::Cancelled { .. } => report_cancelled(),

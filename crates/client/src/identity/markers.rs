@@ -11,8 +11,7 @@ use delmora_types::{
 use tokio::sync::oneshot;
 
 use super::context::Identity;
-use super::decision::Selection;
-use crate::bulk_lookup::{visit_lookups, visit_used_keys};
+use crate::bulk_lookup::visit_lookups;
 use crate::id_state::{IdState, ProvedUse};
 use crate::signing::encode_unsigned;
 use crate::submitter::Attempt;
@@ -75,7 +74,6 @@ impl Identity {
     pub async fn look_up_markers(
         &self,
         keys: &[TransferKey],
-        selection: Selection,
     ) -> Result<Vec<Option<ProvedUse>>, Error> {
         let mut uses = vec![None; keys.len()];
         let store_use = |index: usize, state| {
@@ -85,10 +83,7 @@ impl Identity {
             Ok::<_, Error>(())
         };
         let keys = Vec::from_iter(keys.iter().map(|key| LookupKey::from(*key)));
-        match selection {
-            Selection::All => visit_lookups(&self.pool, &keys, store_use).await?,
-            Selection::Used => visit_used_keys(&self.pool, &keys, store_use).await?,
-        }
+        visit_lookups(&self.pool, &keys, store_use).await?;
         Ok(uses)
     }
 
@@ -101,10 +96,7 @@ impl Identity {
             debtor_member: member,
             id: derive_migrated_marker_id(),
         };
-        let id_use = self
-            .look_up_markers(&[key], Selection::All)
-            .await?
-            .remove(0);
+        let id_use = self.look_up_markers(&[key]).await?.remove(0);
         let is_migrated = id_use
             .is_some_and(|id_use| id_use.transfer.as_ref().get_marker() == Some(Marker::Migrated));
         self.get_member(member)

@@ -18,7 +18,6 @@ use futures_util::{FutureExt, StreamExt};
 
 use super::context::{Identity, MigrationProgress};
 use super::debits::{Debit, DebitReader, count_transfers};
-use super::decision::Selection;
 use crate::{Error, generate_transfer_id};
 
 /// The imports that wait for a receipt at once: 20,000 ids, or 1.6 MB.
@@ -75,7 +74,7 @@ impl Migration {
             );
             for id_use in self
                 .identity
-                .look_up_markers(&keys, Selection::All)
+                .look_up_markers(&keys)
                 .await?
                 .into_iter()
                 .map_while(|id_use| id_use)

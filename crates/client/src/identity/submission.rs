@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::context::Identity;
-use super::decision::{MAX_DECISION_COUNT, Selection, convert_state, is_dated_attempt};
+use super::decision::{MAX_DECISION_COUNT, convert_state, is_dated_attempt};
 use crate::configuration::MIN_PROTOCOL_VERSION;
 use crate::id_state::IdState;
 use crate::payment::Query;
@@ -309,7 +309,7 @@ impl Submissions {
         );
         let uses = timeout(
             self.submit_timeout / 2,
-            self.identity.look_up_markers(&keys, Selection::All),
+            self.identity.look_up_markers(&keys),
         )
         .await;
         for (index, (attempt, caller)) in derived.into_iter().enumerate() {

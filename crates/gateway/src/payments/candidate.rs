@@ -4,7 +4,7 @@
 //! sequences and has passed the winners of all lower numbers. It passes a winner that is provably rejected,
 //! withdrawn or another payment.
 //!
-//! A permanent id cannot hold its own alias, and outlasts the claims. So it is used only after a lookup of its aliases.
+//! An id outlasts the claims, so it is used only after a lookup of its aliases. In doubt, the status is `PDNG`.
 //!
 //! **Liveness.** The sequences are locks in one global order, and a transaction waits in one only while it holds no
 //! later one. So no wait is circular. To take only one slot, it first submits number 0 of all its sequences at once,
@@ -33,7 +33,7 @@ const MAX_DISTINCT_COUNT: usize = 3;
 /// It is small, so that the model covers a check of only the first returns.
 const MIN_CHECKED_RETURN_COUNT: usize = 2;
 
-/// The aliases of one permanent id, which is a recurring reference if it has several.
+/// The aliases of one id, which is a recurring reference if it has several.
 const MAX_ALIAS_COUNT: usize = 4;
 
 /// The form in the alias of a transaction that has not had the status of the paid id.
@@ -138,17 +138,24 @@ pub(super) struct Evaluation<'a> {
     paid_id: Option<Id>,
     /// Whether it has passed a transaction of its message that it would otherwise take for its first form.
     has_passed_sibling: bool,
+    /// The payments that it has met in its sequences.
+    compared_ids: Vec<Id>,
     /// The equal payments whose bindings it has lost.
     bound_ids: Vec<Id>,
     /// The other returns of its payment that precede it in a sequence.
     earlier_returns: Vec<(Sequence, Claimant)>,
     narrow_sequences: Vec<Sequence>,
-    deferred_predecessors: Vec<(&'a Claim, Sequence, Claimant)>,
-    has_read_all_sequences: bool,
 }
 
 fn format_id(id: Id) -> impl std::fmt::Display {
     Uuid::from_bytes(id).simple()
+}
+
+fn report_possible_resend(paid_id: Id) -> Status {
+    report_pending(format!(
+        "the id {} has paid equal values, and this may be its resend, or an attempt that it has replaced; book that payment once, and give a distinct one new identifiers",
+        format_id(paid_id)
+    ))
 }
 
 impl Candidate {
@@ -213,6 +220,7 @@ impl Candidate {
             position,
             view,
             siblings,
+            compared_ids: Vec::new(),
             bound_ids: Vec::new(),
             requests,
             rejection: None,
@@ -220,16 +228,13 @@ impl Candidate {
             has_passed_sibling: false,
             earlier_returns: Vec::new(),
             narrow_sequences: Vec::new(),
-            deferred_predecessors: Vec::new(),
-            has_read_all_sequences: false,
         };
         // The lookup runs beside the first claims, so it takes no time of its own.
-        let aliases = evaluation.list_confirmed_aliases();
+        let aliases = evaluation.list_aliases();
         let won_count = evaluation.request_conditional_markers();
         let result = (evaluation.pass_covered_returns(won_count)).and_then(|passed_count| {
             (self.claims[passed_count..].iter())
-                .try_for_each(|claim| evaluation.pass_sequence(claim))?;
-            evaluation.pass_deferred_predecessors()
+                .try_for_each(|claim| evaluation.pass_sequence(claim))
         });
         let decision = match result.and_then(|()| evaluation.settle_alias(aliases?)) {
             Ok(()) => Decision::UseId(evaluation.rejection),
@@ -379,31 +384,23 @@ impl<'a> Evaluation<'a> {
         }
     }
 
-    /// Precedes the `ACSC` of the payment `paid_id`. An earlier alias may name another payment, or be unconfirmed.
-    fn confirm_alias(&mut self, paid_id: Id) -> Result<(), Interruption> {
-        for number in 0..self.count_alias_numbers() {
-            if self.claim_alias(number, paid_id, Form::default())? == Claimant::from_id(paid_id) {
+    /// Precedes a status that rests on the payment `paid_id`. An earlier alias may name another payment, or be unconfirmed.
+    fn add_alias(&mut self, paid_id: Id, form: Form) -> Result<(), Interruption> {
+        for number in 0..MAX_ALIAS_COUNT {
+            let alias = self.claim_alias(number, paid_id, form)?;
+            if alias.id == paid_id && [form, Form::default()].contains(&alias.form) {
                 break;
             }
         }
         Ok(())
     }
 
-    /// A dated id is used by a copy of its alias instead.
-    fn count_alias_numbers(&self) -> usize {
-        get_time_ms(self.candidate.id).map_or(MAX_ALIAS_COUNT, |_| 0)
-    }
-
-    /// Returns the payments whose `ACSC` a form with its id has had.
-    fn list_confirmed_aliases(&mut self) -> Result<Vec<Id>, Interruption> {
-        let (own_id, mut paid_ids) = (self.candidate.id, Vec::new());
-        for number in 0..self.count_alias_numbers() {
+    /// Returns the aliases of its id that name other ids.
+    fn list_aliases(&mut self) -> Result<Vec<Claimant>, Interruption> {
+        let (own_id, mut aliases) = (self.candidate.id, Vec::new());
+        for number in 0..MAX_ALIAS_COUNT {
             match self.view.get_claim(&Sequence::for_alias(own_id), number) {
-                Some(ClaimOutcome::Won(alias, _))
-                    if alias.id != own_id && alias.form != UNCONFIRMED_FORM =>
-                {
-                    paid_ids.push(alias.id)
-                }
+                Some(ClaimOutcome::Won(alias, _)) if alias.id != own_id => aliases.push(alias),
                 Some(_) => {}
                 None if self.view.absent_aliases.contains(&(own_id, number)) => break,
                 None => {
@@ -412,28 +409,38 @@ impl<'a> Evaluation<'a> {
                 }
             }
         }
-        Ok(paid_ids)
+        Ok(aliases)
     }
 
-    /// Precedes the use of its own id, whose confirmed aliases name `paid_ids`. A cancellation then does not hide
-    /// that the id is paid in another form. It is not paid if an earlier message has shown it to be a resend, also
-    /// if it is a sibling or its claims have expired, and it pays no other content.
-    fn settle_alias(&mut self, mut paid_ids: Vec<Id>) -> Result<(), Interruption> {
+    /// Precedes the use of its own id, which has `aliases`. A cancellation then does not hide that the id is paid in
+    /// another form. It is not paid if an earlier message has shown that it is or may be a resend, also if it is a
+    /// sibling or its claims have expired. After an `ACSC`, the id pays no other content.
+    fn settle_alias(&mut self, mut aliases: Vec<Claimant>) -> Result<(), Interruption> {
         let own_id = self.candidate.id;
         if let Some(paid_id) = self.paid_id {
             self.claim_alias(0, paid_id, UNCONFIRMED_FORM)?;
         } else if self.has_passed_sibling {
             let paid_id = self.claim_alias(0, own_id, Form::default())?.id;
-            paid_ids.extend((paid_id != own_id).then_some(paid_id));
+            aliases.extend((paid_id != own_id).then(|| Claimant::from_id(paid_id)));
         }
         let mut open_status = None;
-        for paid_id in paid_ids {
-            match self.get_compared_payment(paid_id)?.status.clone() {
-                status @ Status::Settled(_) => {
-                    self.confirm_alias(paid_id)?;
-                    return Err(Interruption::Decided(Decision::Resend { paid_id, status }));
+        for Claimant { id, form, .. } in aliases {
+            let is_confirmed = form != UNCONFIRMED_FORM;
+            // Its claims have just compared it with that payment.
+            if !is_confirmed && self.compared_ids.contains(&id) {
+                continue;
+            }
+            match self.get_compared_payment(id)?.status.clone() {
+                status @ Status::Settled(_) if is_confirmed => {
+                    self.add_alias(id, form)?;
+                    return Err(Interruption::Decided(Decision::Resend {
+                        paid_id: id,
+                        status,
+                    }));
                 }
-                Status::Rejected(reason) => self.rejection = Some(reason),
+                Status::Settled(_) => open_status = Some(report_possible_resend(id)),
+                Status::Rejected(reason) if is_confirmed => self.rejection = Some(reason),
+                Status::Rejected(_) => {}
                 status @ Status::Pending(_) => open_status = Some(status),
             }
         }
@@ -468,7 +475,7 @@ impl<'a> Evaluation<'a> {
     }
 
     /// Passes the winners of the sequence of `claim` up to its own number.
-    fn pass_sequence(&mut self, claim: &'a Claim) -> Result<(), Interruption> {
+    fn pass_sequence(&mut self, claim: &Claim) -> Result<(), Interruption> {
         let (mut sequence, mut number, mut distinct_ids) = (claim.sequence, 0, Vec::new());
         let (mut outcomes, first_return_index) =
             (self.view.get_claims(&sequence), self.earlier_returns.len());
@@ -618,36 +625,36 @@ impl<'a> Evaluation<'a> {
         })
     }
 
-    /// Returns whether this form was rejected before a payment in `paid_slot`, or `None` if only its further sequences
-    /// show that. Without a claim from before, the rejection of a recurring id is another payment's, and an expired
-    /// id has had no status yet.
-    fn is_rejected_before(&self, paid_slot: Slot) -> Option<bool> {
-        let mut own_claims = self.iter_own_claims();
-        match self.view.get_payment(&self.candidate.id) {
-            Some(PaymentOutcome::Rejected { slot, .. }) if slot < paid_slot => {
-                let is_rejected = !self.candidate.can_id_recur
-                    || own_claims.any(|(.., claim_slot)| claim_slot < slot);
-                (is_rejected || self.has_read_all_sequences).then_some(is_rejected)
-            }
-            Some(PaymentOutcome::Expired) => Some(own_claims.any(|(sequence, own, slot)| {
-                slot < paid_slot && !self.is_withdrawn(sequence, &own)
-            })),
-            _ => Some(false),
+    /// Returns whether its id was rejected, or paid other content, before `paid_slot`.
+    fn is_id_used_before(&self, paid_slot: Slot) -> bool {
+        let Candidate {
+            id,
+            compared_payments,
+            ..
+        } = self.candidate;
+        match self.view.get_payment(id) {
+            Some(PaymentOutcome::Rejected { slot, .. }) => slot < paid_slot,
+            _ => (compared_payments.iter()).any(|paid| paid.id == *id && paid.slot < paid_slot),
         }
     }
 
-    /// Passes the predecessors that had to wait until all sequences were read.
-    fn pass_deferred_predecessors(&mut self) -> Result<(), Interruption> {
-        self.has_read_all_sequences = true;
-        (std::mem::take(&mut self.deferred_predecessors).into_iter()).try_for_each(
-            |(claim, sequence, winner)| self.pass_predecessor(claim, sequence, winner),
-        )
+    /// Returns whether this form was provably rejected before a payment in `paid_slot`. Without a claim from before,
+    /// the use of a recurring id can be another payment's, and an expired id may have had no status yet.
+    fn is_rejected_before(&self, paid_slot: Slot) -> bool {
+        let is_used = self.is_id_used_before(paid_slot);
+        let has_expired =
+            self.view.get_payment(&self.candidate.id) == Some(PaymentOutcome::Expired);
+        is_used && !self.candidate.can_id_recur
+            || (is_used || has_expired)
+                && (self.iter_own_claims()).any(|(sequence, own, slot)| {
+                    slot < paid_slot && !self.is_withdrawn(sequence, &own)
+                })
     }
 
     /// Passes `winner`, which may be the same payment.
     fn pass_predecessor(
         &mut self,
-        claim: &'a Claim,
+        claim: &Claim,
         sequence: Sequence,
         winner: Claimant,
     ) -> Result<(), Interruption> {
@@ -674,16 +681,15 @@ impl<'a> Evaluation<'a> {
             );
             self.requests.marker_lookups.extend(withdrawals);
         })?;
-        match self.is_rejected_before(paid.slot) {
+        self.compared_ids.push(id);
+        if self.is_rejected_before(paid.slot) {
             // That is its correction, which precedes it only since its sequences have changed.
-            Some(true) => return Err(Interruption::Decided(Decision::UseId(None))),
-            Some(false) => {}
-            None => {
-                self.deferred_predecessors.push((claim, sequence, winner));
-                return Ok(());
-            }
+            return Err(Interruption::Decided(Decision::UseId(None)));
         }
         let decision = match (&paid.comparison, &paid.status) {
+            (Comparison::Equal, _) if self.is_id_used_before(paid.slot) => {
+                Decision::Uncompared(report_possible_resend(id))
+            }
             (Comparison::Equal, status) => {
                 if !self.win_bindings(claim, Claimant { id, ..winner })? {
                     self.bound_ids.push(id);
@@ -704,7 +710,7 @@ impl<'a> Evaluation<'a> {
                     self.reject_transaction(Reason::new(ReasonCode::Duplication, text));
                     return Ok(());
                 }
-                self.confirm_alias(id)?;
+                self.add_alias(id, Form::default())?;
                 let status = status.clone();
                 Decision::Resend {
                     paid_id: id,
@@ -738,7 +744,7 @@ impl<'a> Evaluation<'a> {
         };
         if let Decision::Uncompared(_) = decision {
             // Nobody then waits for its claims, or takes a cancellation of its id for a rejection.
-            self.claim_alias(0, id, UNCONFIRMED_FORM)?;
+            self.add_alias(id, UNCONFIRMED_FORM)?;
         }
         Err(Interruption::Decided(decision))
     }

@@ -28,6 +28,8 @@ use crate::statuses::{build_settlement, describe_limit_exceeded, report_pending}
 
 const HOUR_MS: u64 = 3_600_000;
 const DATES: [Date; 2] = [date(2026, 1, 6), date(2026, 1, 5)];
+/// It stands for `PDNG`.
+const OPEN_CODE: ReasonCode = ReasonCode::Narrative;
 const GATEWAY_COUNT: usize = 3;
 const SEED_COUNT: u64 = 3_000;
 const MAX_EVENT_COUNT: usize = 1_000_000;
@@ -417,7 +419,10 @@ impl Model {
                 }
                 (paid_id, None)
             }
-            Decision::Uncompared(status) => panic!("{status:?}"),
+            Decision::Uncompared(status) => {
+                assert!(self.ledger.contains_key(&id), "{status:?} for an unused id");
+                (id, Some(Reason::new(OPEN_CODE, "it may be a resend")))
+            }
         };
         self.decisions.insert(form, (id, reason));
     }
@@ -666,6 +671,12 @@ impl Model {
     /// Returns the final status of a transaction: the payment that is paid, or a reason.
     fn get_status(&self, (id, reason): &(Id, Option<Reason>)) -> Result<usize, ReasonCode> {
         match self.ledger[id] {
+            _ if reason
+                .as_ref()
+                .is_some_and(|reason| reason.code == OPEN_CODE) =>
+            {
+                Err(OPEN_CODE)
+            }
             IdUse::Payment((number, index)) => Ok(self.requests[number].payments[index]),
             IdUse::Marker(paid) => self.get_status(&(paid.id, None)),
             IdUse::Expiry => Err(ReasonCode::InvalidDate),
@@ -712,6 +723,9 @@ impl Model {
         } = self.faults;
         let mut form_statuses = HashMap::new();
         for ((number, index), decision) in &self.decisions {
+            if self.get_status(decision) == Err(OPEN_CODE) && (has_crashes || has_cancellations) {
+                continue;
+            }
             let is_paid = self.get_status(decision).is_ok();
             let form = &self.requests[*number].forms[*index];
             assert_eq!(
@@ -756,10 +770,7 @@ fn run_seeds(faults: Faults) {
         let paid_counts = model.count_payments();
         model.replay_forms();
         model.run_events(0);
-        // A dated id has expired by then.
-        if !model.is_dated {
-            model.replay_forms_later();
-        }
+        model.replay_forms_later();
         assert_eq!(model.count_payments(), paid_counts, "a replay has paid");
     });
 }
@@ -842,22 +853,27 @@ fn reused_references_pay_nothing_twice() {
 /// KB1064 and KB836. Payments share a `TxId`, which the first may have used as its id. Each of the others is paid
 /// under its UETR and then resent without it. The last comes only without a UETR.
 #[test]
-fn a_resend_is_confirmed_whatever_else_has_its_reference() {
+fn a_resend_is_never_rejected_whatever_else_has_its_reference() {
     check_seeds(Faults::default(), |model| {
         model.is_dated = false;
         model.payments = Vec::from_iter((1..=5).map(build_recurring_payment));
         model.payments[0].is_over_cap = model.generator.random();
-        if model.generator.random_bool(0.7) {
+        let is_id_used = model.generator.random_bool(0.7);
+        if is_id_used {
             let (form, is_cancellation) = (model.write_form(0, false), model.generator.random());
             _ = model.decide_form(0, &form, is_cancellation);
         }
         let mut resends = Vec::new();
         for payment in 1..=model.generator.random_range(1..4) {
-            for has_uetr in [true, false] {
-                let form = model.write_form(payment, has_uetr);
-                assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
-                resends.push((payment, form));
-            }
+            let [paid, resend] = [true, false].map(|has_uetr| model.write_form(payment, has_uetr));
+            assert_eq!(model.decide_form(payment, &paid, false), Ok(payment));
+            let expected = if is_id_used {
+                Err(OPEN_CODE)
+            } else {
+                Ok(payment)
+            };
+            assert_eq!(model.decide_form(payment, &resend, false), expected);
+            resends.push((payment, resend, expected));
         }
         let form = model.write_form(4, false);
         assert_ne!(
@@ -865,11 +881,37 @@ fn a_resend_is_confirmed_whatever_else_has_its_reference() {
             Ok(4),
             "other content is paid"
         );
-        for (payment, form) in resends {
-            assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
+        for _ in 0..2 {
+            for (payment, form, expected) in &resends {
+                assert_eq!(model.decide_form(*payment, form, false), *expected);
+            }
+            model.start_ms += 100 * HOUR_MS;
         }
-        model.replay_forms_later();
         assert!(model.count_payments().iter().all(|count| *count <= 1));
+    });
+}
+
+/// KB1077. A form without a UETR is rejected, by itself or for an earlier payment's use of its id. It is corrected by
+/// adding a UETR, at once or days later, and replayed at any age.
+#[test]
+fn a_rejected_reference_is_never_confirmed_after_its_correction() {
+    check_seeds(Faults::default(), |model| {
+        model.is_dated = false;
+        model.payments = Vec::from_iter((1..=2).map(build_recurring_payment));
+        let [earlier, rejected, corrected] = [(0, false), (1, false), (1, true)]
+            .map(|(payment, has_uetr)| model.write_form(payment, has_uetr));
+        let is_id_used: bool = model.generator.random();
+        if is_id_used {
+            let is_cancellation = model.generator.random();
+            _ = model.decide_form(0, &earlier, is_cancellation);
+        }
+        assert_ne!(model.decide_form(1, &rejected, !is_id_used), Ok(1));
+        model.start_ms += [0, 70 * HOUR_MS].choose(&mut model.generator).unwrap();
+        assert_eq!(model.decide_form(1, &corrected, false), Ok(1));
+        for _ in 0..6 {
+            assert_ne!(model.decide_form(1, &rejected, false), Ok(1));
+            model.start_ms += 15 * HOUR_MS;
+        }
     });
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct Plan {
     pub(super) rejections: Vec<(usize, Reason)>,
     /// The transactions whose claims cannot be submitted, each with the cause.
     pub(super) unclaimed: Vec<(usize, String)>,
-    /// The transactions that are paid or cancelled after their claims.
+    /// The transactions that are paid or cancelled after their claims and the lookup of their aliases.
     pub(super) candidates: Vec<Candidate>,
     /// The transactions that an earlier request decides.
     pub(super) resends: Vec<(usize, EarlierPayment)>,

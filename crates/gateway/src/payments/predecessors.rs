@@ -106,10 +106,11 @@ impl OpenMessage {
         let compared_ids: HashSet<Id> = requests.comparisons.iter().map(|(_, id)| *id).collect();
         let (mut payments, mut outcomes) = (HashMap::new(), Vec::new());
         let mut paid_returns = Vec::new();
-        let has_returns = rounds
+        let has_returns = (rounds
             .candidates
             .iter()
-            .any(|candidate| candidate.claims[0].subject == Subject::Return);
+            .flat_map(|candidate| &candidate.claims))
+        .any(|claim| claim.subject == Subject::Return);
         let visit_lookup = |index: usize, lookup| {
             let id = ids[index];
             outcomes.push((id, convert_lookup(&lookup)));
@@ -316,11 +317,13 @@ impl OpenMessage {
             } = candidate;
             match decision {
                 Decision::UseId(rejection) => {
-                    let action = action.and_then(|body| match rejection {
-                        Some(reason) => Err(reason),
-                        None if Instant::now() < deadline => Ok(body),
-                        None => Err(self.describe_timeout("its claim was not won in time")),
-                    });
+                    let action =
+                        action.and_then(|body| match rejection {
+                            Some(reason) => Err(reason),
+                            None if Instant::now() < deadline => Ok(body),
+                            None => Err(self
+                                .describe_timeout("its claims and aliases were not read in time")),
+                        });
                     plan.add_action(index, self.gateway.build_key(id), action);
                 }
                 Decision::Resend { paid_id, status } => {
