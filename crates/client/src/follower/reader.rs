@@ -85,7 +85,7 @@ impl PartReader for BlockReader {
         let proof = cursor.chain.get_proof().expect("a slot is proved").clone();
         let tip = Tip::from(blocks[blocks.len() - 1].block.get_header());
         if !cursor.is_executed {
-            self.confirm_signers(tip, &proof).await?;
+            self.confirm_signers(&blocks, &proof).await?;
         }
         Ok(Part {
             tip,
@@ -97,17 +97,28 @@ impl PartReader for BlockReader {
 }
 
 impl BlockReader {
-    /// Fails if the signers of `proof`, or of a block through `tip`, may be of a set that has ended.
-    async fn confirm_signers(&self, tip: Tip, proof: &ChainProof) -> Result<(), RequestError> {
-        let pool = &self.link.pool;
-        pool.check_known_signers(tip.slot)?;
+    /// Fails if the signers of `proof`, or of the `blocks` in the range, may be of a set that has ended.
+    async fn confirm_signers(
+        &self,
+        blocks: &[FinalizedBlock],
+        proof: &ChainProof,
+    ) -> Result<(), RequestError> {
+        let (pool, last_slot) = (&self.link.pool, self.cursor.last_slot);
+        let is_in_range =
+            |block: &&FinalizedBlock| last_slot.is_none_or(|last| block.link.slot <= last);
+        let block = blocks
+            .iter()
+            .rfind(is_in_range)
+            .expect("a part starts in the range");
+        pool.check_known_signers(blocks[blocks.len() - 1].link.slot)?;
         let history = pool.verifier.get_history();
         match proof {
             ChainProof::Checkpoint(checkpoint)
-                if !checkpoint.has_quorum(history.get_signers(tip.slot).0) =>
+                if !checkpoint.has_quorum(history.get_signers(checkpoint.slot).0) =>
             {
-                let chain_hash = Some(checkpoint.chain_hash);
-                confirm_old_outcomes(pool, self.link.endpoint, tip, chain_hash).await
+                let (tip, chain_hash) =
+                    (Tip::from(block.block.get_header()), block.link.chain_hash);
+                confirm_old_outcomes(pool, self.link.endpoint, tip, Some(chain_hash)).await
             }
             _ => Ok(()),
         }
@@ -214,6 +225,20 @@ mod tests {
         }
     }
 
+    /// KB681.
+    #[tokio::test]
+    async fn a_response_that_its_send_buffer_limits_continues_in_stripes() {
+        let network = MockNetwork::start(4).await;
+        let mut reader = create_striped_reader(&network, Slot(30));
+        reader.feed = Feed::Closed;
+        let last_slot = reader.read_part().await.unwrap().tip.slot;
+        reader.monitor.record_full_buffer();
+        reader.receive_item().await.unwrap();
+        assert!(matches!(reader.feed, Feed::Striped(_)));
+        let (blocks, _) = reader.read_part().await.unwrap().item;
+        assert_eq!(blocks[0], network.wait_for_block(last_slot.next()).await);
+    }
+
     /// KB544.
     #[tokio::test]
     async fn a_stream_without_proofs_fails_at_the_unproved_limit() {
@@ -238,5 +263,19 @@ mod tests {
                 "{behavior:?}"
             );
         }
+    }
+
+    /// The faulty validator above also fails by its anchors, which have the same certificates.
+    #[tokio::test]
+    async fn a_block_that_is_checked_ahead_of_its_turn_needs_a_quorum() {
+        let network = MockNetwork::start(4).await;
+        let mut block = network.wait_for_block(Slot(1)).await;
+        let signatures = block.certificate.signatures.iter().skip(1);
+        block.certificate.signatures = signatures
+            .map(|(signer, signature)| (signer, *signature))
+            .collect();
+        let mut reader = create_striped_reader(&network, Slot(1));
+        let checked = crate::CheckedBlock::new(block, &reader.link.pool.verifier);
+        assert!(reader.cursor.chain.accept_checked_block(checked).is_err());
     }
 }
