@@ -34,3 +34,7 @@ The logged allowance stays at eight copies, because those were never counted: it
 | That, and half of the clients' budget | 1,067 | 1,280 connections instead of 2,560 |
 
 So 1 GiB at that size also needs a smaller default for the index's filters, which costs written bytes at 1.3 billion ids ([memory.md](../memory.md#budgets)).
+
+**A new member copies no column.** Each slot that added a member repacked every column, so sixteen such slots in a row kept sixteen copies, where the allowance had one. A column now lists the indexes of the rows of zeros that were inserted, at 4 bytes for each, and shares the rest.
+Under a counting allocator, with 1,000 members, that slot keeps 593 bytes for each member instead of 2,646. The allowance has seven copies: 34 kB a member, and a logged sum of 1.6 GiB at 20,000. The other six were not measured, and stay.
+No hash or encoding changes. Tests: `a_new_member_copies_no_totals` and `inserted_zeros_equal_those_of_a_vector_and_copy_no_row`.

@@ -20,9 +20,9 @@ const STATE_COUNT: usize = 24;
 const MEMBER_STATE_BYTES: usize = 256;
 /// One member's totals in one currency and cycle, packed or encoded, at usual counts and amounts.
 const TOTALS_BYTES: usize = 12;
-/// States share the closed cycles. A new member copies them, the API decodes two stored states at a
-/// time, and the archive, the statements and a state sync encode them.
-const CLOSED_CYCLE_COPY_COUNT: usize = 8;
+/// States share the closed cycles. The API decodes two stored states at a time, and the archive, the
+/// statements and a state sync encode them.
+const CLOSED_CYCLE_COPY_COUNT: usize = 7;
 
 /// Returns the allowance for the chain states of `member_count` members, at the limits of settlement.
 pub(crate) fn compute_state_bytes(member_count: usize, has_settlement: bool) -> usize {

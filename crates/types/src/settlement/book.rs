@@ -83,12 +83,10 @@ impl Book {
         self.cycle_totals.push(zeros);
     }
 
-    /// `old_indexes` has each member's former index, or `None` for a new member.
-    pub fn reindex_members(&mut self, old_indexes: &[Option<usize>]) {
+    /// Adds members without totals, which get the ascending `indexes`.
+    pub fn insert_members(&mut self, indexes: &[u32]) {
         for column in (self.cycle_totals.iter_mut()).chain([&mut self.earlier_totals]) {
-            let get_totals = |index: &Option<usize>| index.map(|index| column.get_row(index));
-            let totals = old_indexes.iter().map(get_totals);
-            *column = totals.map(Option::unwrap_or_default).collect();
+            column.insert_zeros(indexes);
         }
     }
 }

@@ -295,9 +295,10 @@ impl SettlementState {
         if members.len() == self.members.len() {
             return false;
         }
-        let find_index = |member: &MemberInfo| self.members.binary_search(&member.id).ok();
-        let old_indexes = Vec::from_iter(members.iter().map(find_index));
-        (self.stored.books.iter_mut()).for_each(|book| book.reindex_members(&old_indexes));
+        let is_new =
+            |index: &u32| (self.members.binary_search(&members[*index as usize].id)).is_err();
+        let new_indexes = Vec::from_iter((0..members.len() as u32).filter(is_new));
+        (self.stored.books.iter_mut()).for_each(|book| book.insert_members(&new_indexes));
         self.members = Arc::new(members.iter().map(|member| member.id).collect());
         true
     }

@@ -14,14 +14,24 @@ const PADDING_BYTES: usize = size_of::<u128>();
 ///
 /// Each field takes as many bytes as its largest value in the column. So a row takes about 12 bytes
 /// instead of 48, and none in a cycle without payments.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(crate) struct TotalsColumn {
     row_count: usize,
     /// The bytes of each element of [`list_fields`].
     field_widths: [usize; 4],
-    /// The rows, with little-endian fields.
+    /// The rows apart from `inserted_indexes`, with little-endian fields.
     bytes: Arc<[u8]>,
+    /// The rows of zeros that were inserted after `bytes` was packed, in ascending order.
+    inserted_indexes: Arc<[u32]>,
 }
+
+impl PartialEq for TotalsColumn {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter_rows().eq(other.iter_rows())
+    }
+}
+
+impl Eq for TotalsColumn {}
 
 #[inline]
 fn list_fields(totals: &Totals) -> [u128; 4] {
@@ -59,7 +69,29 @@ impl TotalsColumn {
             row_count: rows.len(),
             field_widths,
             bytes: bytes.into(),
+            inserted_indexes: Arc::default(),
         }
+    }
+
+    /// Inserts rows of zeros, which get the ascending `indexes`. It copies no other row.
+    pub fn insert_zeros(&mut self, indexes: &[u32]) {
+        self.row_count += indexes.len();
+        if self.field_widths == [0; 4] {
+            return;
+        }
+        let mut merged = Vec::with_capacity(self.inserted_indexes.len() + indexes.len());
+        let mut passed_count = 0;
+        for &earlier in self.inserted_indexes.iter() {
+            while let Some(&index) = indexes.get(passed_count)
+                && index <= earlier + passed_count as u32
+            {
+                merged.push(index);
+                passed_count += 1;
+            }
+            merged.push(earlier + passed_count as u32);
+        }
+        merged.extend(&indexes[passed_count..]);
+        self.inserted_indexes = merged.into();
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -69,7 +101,10 @@ impl TotalsColumn {
     #[inline]
     pub fn get_row(&self, index: usize) -> Totals {
         assert!(index < self.row_count, "row {index} does not exist");
-        let mut offset = index * self.field_widths.iter().sum::<usize>();
+        let Err(inserted_count) = self.inserted_indexes.binary_search(&(index as u32)) else {
+            return Totals::default();
+        };
+        let mut offset = (index - inserted_count) * self.field_widths.iter().sum::<usize>();
         let mut read_field = |width: usize| {
             let bytes = self.bytes[offset..].first_chunk();
             offset += width;
@@ -138,5 +173,34 @@ mod tests {
             TotalsColumn::from_zeros(3),
             TotalsColumn::from_rows(&[Totals::default(); 3])
         );
+    }
+
+    #[test]
+    fn inserted_zeros_equal_those_of_a_vector_and_copy_no_row() {
+        let mut rng = StdRng::seed_from_u64(695);
+        for _ in 0..2000 {
+            let max_count = rng.random_range(0..3);
+            let mut rows = Vec::from_iter((0..rng.random_range(0..6)).map(|_| Totals {
+                sent_count: rng.random_range(0..=max_count * 500),
+                ..Totals::default()
+            }));
+            let first = TotalsColumn::from_rows(&rows);
+            let mut column = first.clone();
+            for _ in 0..4 {
+                let mut indexes = Vec::new();
+                for index in 0.. {
+                    if index > rows.len() {
+                        break;
+                    } else if rng.random_bool(0.3) {
+                        rows.insert(index, Totals::default());
+                        indexes.push(index as u32);
+                    }
+                }
+                column.insert_zeros(&indexes);
+                assert_eq!(Vec::from_iter(column.iter_rows()), rows);
+                assert_eq!(column, TotalsColumn::from_rows(&rows));
+            }
+            assert!(Arc::ptr_eq(&column.bytes, &first.bytes));
+        }
     }
 }
