@@ -43,17 +43,25 @@ pub fn add_stored_proofs(verifier: &ProofVerifier, data_directory: &Path) -> Res
     verifier.add_proofs(&proofs).context("configurations/")
 }
 
+/// The data that [`verify_derived_data`] could not check, because it is absent.
+pub struct MissingData {
+    pub lacks_permanent_log: bool,
+    pub statement_object_count: u64,
+}
+
 /// Requires an intact permanent log in `data_directory`, and intact history and statement objects in its
-/// cold store. Returns the number of missing statement objects. It trusts the blocks, which the caller must verify.
+/// cold store. It trusts the blocks, which the caller must verify.
 pub fn verify_derived_data(
     genesis: &Genesis,
     data_directory: &Path,
     cold_store_url: Option<&Url>,
-) -> Result<u64> {
+) -> Result<MissingData> {
     let cold_store = cold_store_url.map(build_cold_store_config);
     let reader = ArchiveReader::open(data_directory, cold_store.as_ref())?;
-    reader.verify_permanent_log(genesis)?;
-    Ok(reader.verify_cold_indexes(genesis)?)
+    Ok(MissingData {
+        lacks_permanent_log: !reader.verify_permanent_log(genesis)?,
+        statement_object_count: reader.verify_cold_indexes(genesis)?,
+    })
 }
 
 fn build_cold_store_config(url: &Url) -> ColdStoreConfig {

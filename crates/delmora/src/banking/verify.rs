@@ -20,7 +20,7 @@ use delmora_types::{Genesis, print_diagnostic, print_line};
 use super::file_verifier::FileVerifier;
 use super::verify_validators::print_validator_checks;
 use super::{InputArguments, OfflineArguments, run_until_interrupt};
-use crate::stored_archive::{open_archive, verify_derived_data};
+use crate::stored_archive::{MissingData, open_archive, verify_derived_data};
 
 #[derive(Args)]
 #[command(mut_args(restrict_argument))]
@@ -124,7 +124,7 @@ fn start_log_checks(
     genesis: &Genesis,
     paths: &[PathBuf],
     cold_store_urls: &[url::Url],
-) -> Vec<Option<JoinHandle<Result<u64>>>> {
+) -> Vec<Option<JoinHandle<Result<MissingData>>>> {
     let mut cold_store_urls = cold_store_urls.iter().cycle();
     let start_check = |path: &PathBuf| {
         path.is_dir().then(|| {
@@ -213,11 +213,17 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         print_line!("{}: verified {}", path.display(), report.coverage);
         if let Some(thread) = log_check {
-            let missing_count =
+            let missing =
                 (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-            print_line!(
-                "  checked the blocks and the permanent log, not wal/, index/ or configurations/"
-            );
+            match missing.lacks_permanent_log {
+                false => print_line!(
+                    "  checked the blocks and the permanent log, not wal/, index/ or configurations/"
+                ),
+                true => print_line!(
+                    "  checked the blocks, not wal/, index/ or configurations/; permanent-log/ has no file of these slots, so a start derives it from the blocks"
+                ),
+            }
+            let missing_count = missing.statement_object_count;
             match (arguments.cold_store.is_empty(), missing_count) {
                 (true, _) => {}
                 (false, 0) => {

@@ -124,10 +124,10 @@ impl ArchiveReader {
     }
 
     /// Requires that the files of the permanent log are intact, have no gap and belong to the archived
-    /// chain. It passes without any file, as in a copy of the archive alone.
-    pub fn verify_permanent_log(&self, genesis: &Genesis) -> Result<()> {
+    /// chain. Returns `false` if there was none to check, as in a copy of the archive alone.
+    pub fn verify_permanent_log(&self, genesis: &Genesis) -> Result<bool> {
         let Some((state, _)) = self.load_state(genesis)? else {
-            return Ok(());
+            return Ok(false);
         };
         let parameters = state.get_configuration().get_parameters();
         verify_permanent_log(&self.root, &state, &|slot| {

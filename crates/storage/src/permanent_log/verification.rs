@@ -19,11 +19,12 @@ fn is_file_intact(directory: &Directory, file: &LogFile) -> Result<bool> {
 }
 
 /// Requires that the files in `root`, followed by the records of the later blocks, yield the log of `state`.
+/// Returns `false` if that log has records and none is in a file, so that nothing was checked.
 pub(crate) fn verify_permanent_log(
     root: &Directory,
     state: &ChainState,
     read_updates: ReadUpdates<'_>,
-) -> Result<()> {
+) -> Result<bool> {
     let (directory, log) = (
         root.get_subdirectory(PERMANENT_LOG_DIRECTORY),
         state.get_permanent_log(),
@@ -37,7 +38,7 @@ pub(crate) fn verify_permanent_log(
     files.retain(|file| file.last_number <= log.record_count);
     files.sort_by_key(|file| (file.last_number, Reverse(file.first_number)));
     let Some(newest) = files.last().copied() else {
-        return Ok(());
+        return Ok(log.record_count == 0);
     };
     let mut rebuild = Rebuild::new(Some(&newest), newest.last_slot);
     while rebuild.next_slot <= log.last_slot {
@@ -65,5 +66,5 @@ pub(crate) fn verify_permanent_log(
             return Err(build_error(format!("{name} is damaged")));
         }
     }
-    Ok(())
+    Ok(true)
 }

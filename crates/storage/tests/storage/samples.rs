@@ -246,6 +246,16 @@ fn verification_finds_a_damaged_permanent_log() {
     assert_error("is of another chain");
 }
 
+/// KB1110.
+#[test]
+fn verification_reports_a_permanent_log_without_files() {
+    let (fixture, config) = load_sample("ledger-v4", Some(WINDOW_MS));
+    let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
+    assert!(archive.verify_permanent_log(&fixture.genesis).unwrap());
+    fs::remove_dir_all(fixture.get_data_path().join(PERMANENT_LOG_DIRECTORY)).unwrap();
+    assert!(!archive.verify_permanent_log(&fixture.genesis).unwrap());
+}
+
 #[test]
 fn version_3_sample_opens_and_grows() {
     for name in ["ledger-v3", "ledger-v3-release-0.4.0"] {
