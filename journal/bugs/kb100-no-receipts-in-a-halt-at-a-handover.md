@@ -18,3 +18,5 @@ Validators gather the quorum only once the next slot is 5 s overdue. Clients of 
 and `the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set` on real processes.
 
 **Cost.** In such a halt, a client of 0.3.1 gets a proof that it refuses instead of none. Its `statement` and `blocks` retry until their timeout, as before.
+
+`the_last_old_slot_gets_a_checkpoint_without_a_quorum_of_the_ended_set` is expected to fail.

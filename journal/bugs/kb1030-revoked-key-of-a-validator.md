@@ -7,3 +7,5 @@
 - **Test.** `no_role_gets_a_key_that_any_role_has_lost` gives four kinds of revoked key to each role.
 - **Cost.** A removed validator returns only with a new key, and its successor needs a new governance key. The agent cannot share a member's or a validator's key. A validator that lacks a proof answers 503 to these operations too.
 - **Limit.** No proof lists the settlement agent's keys, so nobody can tell that one was replaced. `--settlement-agent` takes the key itself and no entry, so no stale file selects it.
+
+`a_replaced_settlement_agent_is_not_appointed_again` is expected to fail.

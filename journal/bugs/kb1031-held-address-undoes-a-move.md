@@ -8,3 +8,5 @@
 - **Test.** `an_address_that_a_cut_off_origin_holds_does_not_undo_a_later_move`, with three lengths of the partition.
 - **Cost.** A record can wait for the command's next poll.
 - **Limit.** An offer that is already in a proposer's pool lasts 64 slots, and a faulty validator or one of 0.5.0 can keep the record for its hour. The moved validator still dials its peers, so its links stay up.
+
+`a_withheld_address_does_not_undo_a_later_move` is expected to fail. Only execution could skip that record, which needs a new protocol version.

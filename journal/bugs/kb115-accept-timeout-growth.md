@@ -16,3 +16,5 @@
 - **Reviewed again** with [KB322](kb322-receive-buffers-before-authentication.md), which cuts each such connection's receive buffer from 4 MiB to 128 KiB. The argument above holds, so no further fix was tried.
 - **Moved to the limits.** One more option was considered: to extend the timeout only for addresses at which a missing peer is listed or was last seen. It excludes a peer behind a translation that has never connected.
   The expected failure `the_accept_timeout_is_not_extended_while_a_link_is_down` was deleted: it and the test of the late peer send the same packets from the same address, and required opposite results. No halt follows from this limit.
+
+That expected failure is restored.

@@ -21,3 +21,5 @@ A receipt with another root is not counted, and is an error unless the file has 
 Test: `one_validator_neither_confirms_a_void_slot_nor_voids_a_valid_one`.
 
 **Cost.** Each slot is requested from every listed validator. With too few answers the exit status is 3.
+
+`a_void_receipt_does_not_verify_offline` is expected to fail.

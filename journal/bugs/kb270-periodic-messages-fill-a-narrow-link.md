@@ -20,3 +20,5 @@ Two changes were tried in the simulator, which counts no packet headers. The tab
 - **Limit.** Round trips count up to 10 s, and requests are repeated within a bounded time, so some rate is always too low. Which messages fill 100 bytes a second was not traced. Real packets were not tried again.
 - **Cost.** After a delay of seconds has ended, the next status can take as long as that round trip, at most 10 s.
 - **Tests.** `the_chain_advances_over_links_of_500_bytes_a_second`, which was the expected failure, and its variants for 1,000 and 250.
+
+`the_chain_advances_over_links_of_100_bytes_a_second` is expected to fail.

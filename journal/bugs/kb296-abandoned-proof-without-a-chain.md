@@ -21,3 +21,5 @@ A client or a laggard receives the same proof and the same messages in both. It 
 A revocation that the override signs changes nothing: those keys can sign it in the second run too. Only the operators know which run it is, so the runbook has them delete the proof.
 
 Protocol version 4 could have recorded an override on the chain. That is such a revocation too: a laggard would verify it with the keys of the old set.
+
+The expected failure `a_laggard_refuses_a_proof_that_its_peers_have_abandoned` is restored.

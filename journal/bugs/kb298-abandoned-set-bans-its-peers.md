@@ -17,3 +17,5 @@
 The state machine changes nothing here: the validator lacks evidence, not a state. The evidence that it has, the third option above, is too weak for an exit but enough for a hint.
 Once `f + 1` of its set report that they passed its configuration's first slot without that configuration, and its chain stands still, `/readyz` says so and names the runbook.
 The reports outlive the links, which the bans keep closing. The missing exit remains as a limit: it takes an override, and the stale validator signs nothing and harms nobody.
+
+The expected failure `a_validator_of_an_abandoned_set_exits_with_the_cause` is restored. It now waits for the exit or the report, instead of the first ban.

@@ -24,3 +24,7 @@ The cause was that the clocks of booted hosts counted like any other. A synchron
 The wait uses the later of the median and the own clock, so a stale low sample cannot end it for a clock that is still ahead.
 
 **Limit.** With more than `f` clocks wrong in turn, a booted validator whose own clock is right can begin with a low median, until `2f + 1` sign. That only makes timestamps early, and S3 bounds them by the slot's start.
+
+**One wrong clock suffices.** A schedule with two clocks that are wrong in turn gave timestamps 120 s early, but so did its control with only the second. A proposer stamps at most 1 s above its own clock, on purpose, since a late timestamp cannot be taken back.
+Normally S3 bounds that by the slot's start, but the overdue slots after an outage start before it. The clocks of the other validators stayed right in that schedule.
+`a_clock_that_is_behind_makes_no_timestamp_early_after_an_outage` is expected to fail, and passes without the wrong clock.

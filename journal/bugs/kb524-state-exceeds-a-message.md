@@ -24,3 +24,5 @@ The tests are `the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_ad
 **Test.** `a_state_that_exceeds_a_message_is_synced_in_parts`, with 3,000 members and a first source that forges the totals. The observer's loop over the parts has no test of its own.
 
 **Cost.** The sender reads its saved state once for each of up to 32 parts. A faulty one can delay each part by 5 s, once; range sync continues meanwhile.
+
+`the_state_fits_in_a_sync_reply_whatever_a_faulty_proposer_includes` is expected to fail: the sixth of the largest changes exceeds the message.

@@ -33,3 +33,6 @@ A plain submission takes an equal payment whose deadline is ten seconds to ten m
 **Tests.** `dates.rs`, and the model in `chain_model.rs`. The testers' scripts pass.
 
 **Cost.** Rows with permanent ids that an earlier release renewed are `indeterminate` under their first date without `--unique-ids`. So are rows that were first paid under a later `--date` without `--previous-date`.
+
+Expected to fail: `a_payment_that_is_dated_a_renewal_step_later_confirms_no_earlier_row`, `plain_submissions_that_are_dated_a_minute_apart_do_not_share_a_receipt` and
+`a_row_that_release_0_5_0_paid_until_an_earlier_deadline_is_not_reported_unpaid`.

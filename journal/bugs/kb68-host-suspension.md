@@ -22,3 +22,5 @@ Test: `the_chain_continues_behind_the_wall_clocks_after_a_suspension_of_most_hos
 The cost above is gone: only signing peers confirm a step, and a host that boots into one signs with the median's time (`neither_waiting_nor_restarts_nor_rolling_reboots_admit_a_step`).
 
 **Limit.** `f` Byzantine validators and one operator's `resume` can confirm a step, as with every rule that trusts `f + 1`.
+
+`the_chain_has_the_right_time_after_a_suspension_of_all_hosts` is expected to fail.

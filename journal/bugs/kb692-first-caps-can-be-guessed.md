@@ -13,3 +13,9 @@
 - **The tester's script** takes its genesis from `testbed deploy`, and so still recovers all six caps. With a build whose `deploy` sets the parameter, it recovers none.
 - **Cost.** Release 0.5.0 and its clients cannot read a new genesis.
 - **Limit.** A genesis of an earlier release lacks the rule. If no two members have sent a transfer there yet, they submit one each before the first `set-cap`.
+
+**That limit is an open bug.** `no_commitment_confirms_a_guess_of_a_first_cap_on_an_earlier_genesis` is expected to fail. A second model examined two fixes for such a genesis, on paper:
+
+- *Admission refuses a cap while the seed may be guessable.* The state cannot tell. It counts a member's permanent ids, and its payments in a currency that already has caps, but no dated id, and a statement's head does not say who sent.
+  So the rule would also refuse the first cap of a busy network. It would refuse the set-up that the manual of 0.5.0 shows, too.
+- *The agent adds a secret under the existing rules.* A path shows the hashes of subtrees, so each account needs its own. The agent controls only a cap and its slot, and the seed takes only members' signatures.

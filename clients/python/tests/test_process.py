@@ -31,8 +31,8 @@ sign_transfers = lambda count: network.sign_transfers(build_transfer() for _ in 
 def start_script(devnet, tmp_path):
     processes = []
 
-    def start_process(source):
-        command = [sys.executable, "-c", PRELUDE + textwrap.dedent(source), devnet.directory]
+    def start_process(source, first_line=""):
+        command = [sys.executable, "-c", first_line + PRELUDE + textwrap.dedent(source), devnet.directory]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         processes.append(subprocess.Popen(command, cwd=tmp_path, text=True, process_group=0, **pipes))
         return processes[-1]
@@ -235,6 +235,27 @@ def test_forked_children_use_new_and_inherited_clients_while_the_parent_is_busy(
         assert client.submit_transfers(sign_transfers(1))[0].is_final
     """)
     assert len(set(read_output(process).split())) == 60
+
+
+def test_the_runtime_runs_no_task_during_a_fork(start_script):
+    """KB567. Hooks run in reverse order before a fork, so one that precedes the import sees the pause."""
+    source = """
+        client = network.create_client()
+        client.get_finalized_slot()
+        reader = threading.Thread(target=client.get_finalized_slot)
+
+        def start_read():
+            reader.start()
+            reader.join(2)
+            print(reader.is_alive())
+
+        if os.fork() == 0:
+            os._exit(0)
+        os.wait()
+        reader.join()
+    """
+    process = start_script(source, "import os; os.register_at_fork(before=lambda: start_read())")
+    assert read_output(process) == "True\n"
 
 
 def test_a_network_and_results_cross_process_boundaries(start_script):

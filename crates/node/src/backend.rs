@@ -45,6 +45,15 @@ fn read_for_client<T>(read: impl FnOnce() -> T) -> T {
     IoPriority::Background.run_task(|| run_serially(read))
 }
 
+/// Runs an observer's read of `content`. Its execution waits for all but old blocks, and the
+/// background's share of a busy disk is less than the chain's growth.
+fn read_for_observer<T>(content: SyncContent, read: impl FnOnce() -> T) -> T {
+    match content {
+        SyncContent::FinalizedBlocks => read_for_client(read),
+        _ => run_serially(read),
+    }
+}
+
 struct ArchivedReceipts {
     reader: LedgerReader,
     slot: Slot,
@@ -220,11 +229,7 @@ impl ChainReader for LedgerBackend {
         }
         let is_readable = !is_local_only || !needs_cold_store(reader, &request);
         let encode_reply = || encode_sync_reply(reader, &request, is_local_only).bytes;
-        Ok(is_readable.then(|| match request.content {
-            SyncContent::FinalizedBlocks => read_for_client(encode_reply),
-            // Execution waits for the rest. The background's share of a busy disk is less than the chain's growth.
-            _ => run_serially(encode_reply),
-        }))
+        Ok(is_readable.then(|| read_for_observer(request.content, encode_reply)))
     }
 
     fn needs_history(&self, assertion: &Assertion) -> bool {
@@ -338,5 +343,27 @@ impl Attester for RuntimeBackend {
             attested,
         });
         receiver
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// KB440.
+    #[test]
+    fn only_the_old_blocks_of_an_observer_are_read_in_the_background() {
+        for (content, expected) in [
+            (SyncContent::CertifiedBlocks, IoPriority::Foreground),
+            (
+                SyncContent::KeyLists { live_from_ms: 0 },
+                IoPriority::Foreground,
+            ),
+            (SyncContent::State, IoPriority::Foreground),
+            (SyncContent::FinalizedBlocks, IoPriority::Background),
+        ] {
+            let priority = read_for_observer(content, IoPriority::get_current);
+            assert_eq!(priority, expected, "{content:?}");
+        }
     }
 }

@@ -219,6 +219,9 @@ async fn restored_transfers_are_pending_and_charged_even_without_an_index() {
     );
     let results = fixture.submit_now(&transfers[1..]).await;
     assert_eq!(get_statuses(&results), [Pending, Pending, Overloaded]);
+    for (transfer, expected) in transfers[1..].iter().zip([Pending, Pending, Unknown]) {
+        assert_eq!(fixture.look_up_transfer(transfer).await.status, expected);
+    }
     assert_eq!(fixture.get_submitted(), []);
     fixture.finalize_block(&transfers[1..3]);
     assert_eq!(fixture.submit_now(&transfers[3..]).await[0].status, Pending);

@@ -225,8 +225,7 @@ async fn a_root_with_a_sha_1_signature_is_a_root() {
 
 /// OpenSSL selects issuers by key identifier and tries one path. So it gets the same authorities
 /// with identifiers and without cycles, while the server's certificates may have neither property.
-#[tokio::test]
-async fn decisions_on_generated_hierarchies_agree_with_openssl() {
+async fn compare_decisions_with_openssl(allows_path_limits: bool) {
     let mut decision_counts = [0; 2];
     for seed in 0..SEED_COUNT {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -242,8 +241,9 @@ async fn decisions_on_generated_hierarchies_agree_with_openssl() {
             &Vec::from_iter(serials.filter(|_| rng.random_bool(0.15))),
         );
         // webpki tries every chain of equal names, and refuses a client after 100 signature checks.
-        let may_exceed_path_limits = (nodes.iter())
-            .any(|(name, _)| nodes.iter().filter(|(other, _)| other == name).count() > 2);
+        let may_exceed_path_limits = allows_path_limits
+            && (nodes.iter())
+                .any(|(name, _)| nodes.iter().filter(|(other, _)| other == name).count() > 2);
         let lists = hierarchy.sign_lists();
         let mut certificates = Vec::new();
         for (index, &(_, parent)) in nodes.iter().enumerate() {
@@ -267,7 +267,7 @@ async fn decisions_on_generated_hierarchies_agree_with_openssl() {
             let is_served = server.is_served(&client).await;
             assert!(
                 is_served == expected || (!is_served && may_exceed_path_limits),
-                "seed {seed}, client of {index} in {nodes:?}, revoked {:?}",
+                "is_served is {is_served}: seed {seed}, client of {index} in {nodes:?}, revoked {:?}",
                 hierarchy.revoked_serials
             );
             decision_counts[usize::from(is_served)] += 1;
@@ -275,4 +275,16 @@ async fn decisions_on_generated_hierarchies_agree_with_openssl() {
     }
     println!("refused and served clients: {decision_counts:?}");
     assert!(decision_counts.iter().all(|count| *count >= SEED_COUNT));
+}
+
+#[tokio::test]
+async fn decisions_on_generated_hierarchies_agree_with_openssl() {
+    compare_decisions_with_openssl(true).await;
+}
+
+/// KB583.
+#[tokio::test]
+#[should_panic = "is_served is false"]
+async fn a_valid_client_is_served_however_many_authorities_share_a_name() {
+    compare_decisions_with_openssl(false).await;
 }

@@ -7,8 +7,8 @@ use delmora_banking::row_result::RowStatus::*;
 use delmora_banking::status::look_up_rows;
 use delmora_banking::submit::submit_rows;
 use delmora_banking::time::TimeMs;
-use delmora_client::{Error, Resolution, compute_dated_deadline_ms};
-use delmora_types::Slot;
+use delmora_client::{Error, Resolution, compute_dated_deadline_ms, sign_transfer};
+use delmora_types::{Slot, TransferBody};
 
 use super::fixture::*;
 use super::*;
@@ -39,6 +39,11 @@ async fn submit_text(
 ) -> anyhow::Result<Summary> {
     let rows = parse_file(fixture, text, Some(date_ms), previous_date_ms).rows;
     submit_rows(&fixture.network, &rows, None, fixture.create_writer()).await
+}
+
+fn build_sweep_body(fixture: &Fixture, date_ms: u64) -> TransferBody {
+    let rows = parse_file(fixture, SWEEP, Some(date_ms), None).rows;
+    rows[0].unsigned.as_ref().to_body()
 }
 
 fn format_expiry_file(reference: &str, expires_at_ms: impl std::fmt::Display) -> String {
@@ -177,6 +182,66 @@ async fn a_paid_row_whose_expiry_is_removed_or_raised_is_not_reported_unpaid() {
             );
         }
     }
+}
+
+/// KB510. Release 0.5.0 signed such an expiry unchanged.
+#[tokio::test]
+#[should_panic = "the paid row is reported unpaid"]
+async fn a_row_that_release_0_5_0_paid_until_an_earlier_deadline_is_not_reported_unpaid() {
+    let fixture = Fixture::start().await;
+    let today_ms = fixture.get_date_ms(0) - HOUR_MS;
+    let genesis = &fixture.mock.keys.genesis;
+    let body = TransferBody {
+        expires_at_ms: compute_dated_deadline_ms(today_ms - DAY_MS, genesis.get_parameters()),
+        ..build_sweep_body(&fixture, today_ms)
+    };
+    let secret_key = &fixture.network.member_keys[0].secret_key;
+    let transfer = sign_transfer(body, genesis, secret_key).unwrap();
+    fixture.mock.finalize_transfers(&[transfer]).await;
+    let summary = submit_text(&fixture, SWEEP, today_ms, None).await.unwrap();
+    assert_eq!(
+        summary.counts.get(&PaidBeforeDate),
+        None,
+        "the paid row is reported unpaid"
+    );
+}
+
+/// KB10. The dates are one step of a renewal's deadline apart.
+#[tokio::test]
+#[should_panic = "another date's payment confirms the row"]
+async fn a_payment_that_is_dated_a_renewal_step_later_confirms_no_earlier_row() {
+    let fixture = Fixture::start().await;
+    let date_ms = fixture.get_date_ms(0) - HOUR_MS;
+    assert_counts(
+        submit_text(&fixture, SWEEP, date_ms + 9_973, None).await,
+        &[(Finalized, 1)],
+    );
+    let summary = submit_text(&fixture, SWEEP, date_ms, None).await.unwrap();
+    assert_eq!(
+        summary.counts.get(&AlreadyFinalized),
+        None,
+        "another date's payment confirms the row"
+    );
+}
+
+/// KB10.
+#[tokio::test]
+#[should_panic = "two payments share a receipt"]
+async fn plain_submissions_that_are_dated_a_minute_apart_do_not_share_a_receipt() {
+    let fixture = Fixture::start().await;
+    let client = fixture.network.start_client().unwrap();
+    let (date_ms, secret_key) = (
+        fixture.get_date_ms(0) - HOUR_MS,
+        &fixture.network.member_keys[0].secret_key,
+    );
+    let bodies = [date_ms, date_ms + 60_000].map(|date_ms| build_sweep_body(&fixture, date_ms));
+    let result = client.submit_body(&bodies[0], secret_key).await;
+    assert!(matches!(result, Ok(Resolution::Finalized(_))), "{result:?}");
+    let result = client.submit_body(&bodies[1], secret_key).await;
+    assert!(
+        !matches!(result, Ok(Resolution::Finalized(_))),
+        "two payments share a receipt"
+    );
 }
 
 /// KB613.

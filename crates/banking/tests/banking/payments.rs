@@ -462,9 +462,9 @@ async fn only_the_applied_body_of_an_id_has_a_valid_receipt() {
     assert!(error.contains("did not apply this transfer"), "{error}");
 }
 
-#[tokio::test]
-async fn a_void_receipt_is_refused_unless_the_file_has_its_replacement() {
-    let (mock, network) = start_network().await;
+/// Returns two lines of a receipts file for one payment: of a block that an override gave up, and of
+/// the valid block, with its slot.
+async fn build_void_and_valid_lines(mock: &MockNetwork, network: &Network) -> ([String; 2], Slot) {
     let genesis = &mock.keys.genesis;
     let rows = parse_text(genesis, "id,creditor_member,amount,currency\nA,1,5,EUR").rows;
     let body = rows[0].unsigned.as_ref().to_body();
@@ -493,11 +493,31 @@ async fn a_void_receipt_is_refused_unless_the_file_has_its_replacement() {
     fork.certificate.signatures = mock.keys.sign_message(&message, genesis.get_quorum());
     let void_block = MemoryLedger::new(genesis).append_block(fork);
 
-    let [void_line, valid_line] = [&void_block, &valid_block].map(|block: &FinalizedBlock| {
+    let lines = [&void_block, &valid_block].map(|block: &FinalizedBlock| {
         let paths = ReceiptBuilder::new(block).build_paths(0).unwrap();
         let receipt = paths.into_receipt(mock.keys.prove_slot(block));
         serde_json::json!({"version": 2, "transfer": transfers[0], "receipt": receipt}).to_string()
     });
+    (lines, valid_block.link.slot)
+}
+
+/// KB232.
+#[tokio::test]
+#[should_panic = "the void receipt verifies"]
+async fn a_void_receipt_does_not_verify_offline() {
+    let (mock, network) = start_network().await;
+    let ([void_line, _], _) = build_void_and_valid_lines(&mock, &network).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, void_line).unwrap();
+    let result = verify_receipts(&create_verifier(&mock.keys.genesis), file.path(), None);
+    assert!(result.is_err(), "the void receipt verifies");
+}
+
+#[tokio::test]
+async fn a_void_receipt_is_refused_unless_the_file_has_its_replacement() {
+    let (mock, network) = start_network().await;
+    let genesis = &mock.keys.genesis;
+    let ([void_line, valid_line], valid_slot) = build_void_and_valid_lines(&mock, &network).await;
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, &void_line).unwrap();
     let error = confirm_receipts(&network, file.path(), None)
@@ -514,7 +534,7 @@ async fn a_void_receipt_is_refused_unless_the_file_has_its_replacement() {
         assert_eq!((report.transfer_count, report.void_count), (1, 1));
         let lines = str::from_utf8(&listing).unwrap().lines().skip(1);
         let slots = Vec::from_iter(lines.filter_map(|line| line.split(',').next()));
-        assert_eq!(slots, [valid_block.link.slot.to_string()]);
+        assert_eq!(slots, [valid_slot.to_string()]);
         let error = verify_receipts(&create_verifier(genesis), file.path(), None).unwrap_err();
         assert!(error.to_string().contains("so one is void"), "{error:#}");
     }

@@ -2,6 +2,7 @@
 
 mod comparison;
 mod declines;
+mod earlier_limits;
 mod faulty_home;
 mod flow_states;
 mod frozen_validators;
@@ -107,7 +108,7 @@ fn a_healthy_network_costs_no_resubmission_and_about_one_probe_a_slot() {
 
 #[test]
 fn one_connected_validator_suffices_wherever_it_is_listed() {
-    for (regions, limit_ms) in [("aba", 1900), ("aab", 1900), ("abcdabcdab", 10_000)] {
+    for (regions, limit_ms) in [("aba", 1900), ("aab", 1900), ("abcdabcdab", 8_000)] {
         for connected in 1..regions.len() {
             let mut network = Network::start(regions, 0);
             let slot = network.get_finalized_slot();

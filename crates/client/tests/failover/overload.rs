@@ -248,7 +248,7 @@ fn a_backlog_that_outlasts_its_deadlines_goes_after_the_timely_transfers() {
 }
 
 /// Returns the time in which validators of release 0.4.0 finalize 40,000 transfers that are submitted at once.
-fn measure_drain_ms(regions: &str, agreement_ms: u64, halt_ms: u64) -> u64 {
+pub fn measure_drain_ms(regions: &str, agreement_ms: u64, halt_ms: u64) -> u64 {
     let mut network = Network::start_release(regions, 0, false);
     (network.batch_capacity, network.agreement_ms) = (400, agreement_ms);
     let start_ms = network.now_ms;

@@ -17,7 +17,7 @@ pub fn start_large_bank(megabytes_per_second: usize) -> Network {
 }
 
 /// Returns the longest latency over the onset times, when the region of such a bank freezes.
-fn measure_large_onset_ms(megabytes_per_second: usize) -> u64 {
+pub fn measure_large_onset_ms(megabytes_per_second: usize) -> u64 {
     let measure_onset_ms = |offset_ms| {
         let mut network = start_large_bank(megabytes_per_second);
         network.run_for(offset_ms);

@@ -4,7 +4,7 @@ use delmora_core::message::{Position, RejoinAnswer, Statement, Status, VoteKind}
 use delmora_core::{Message, Record, RejoinState, SigningState, StopReason};
 use delmora_execution::MemoryLedger;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
-use delmora_types::{Block, CertifiedBlock, Manifest, Slot};
+use delmora_types::{Block, CertifiedBlock, Manifest, Slot, ValidatorIndex};
 
 use crate::harness::Harness;
 use crate::peers::*;
@@ -69,11 +69,22 @@ pub fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
     }
 }
 
-/// KB296. It keeps the proof, since retired keys could send the same statuses against a real one.
+/// KB296.
 #[test]
-fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
+#[should_panic = "the abandoned proof was adopted"]
+fn a_laggard_refuses_a_proof_that_its_peers_have_abandoned() {
     let mut voter = Harness::start_voter();
     let [holder, peers @ ..] = voter.quorum.0;
+    for peer in peers {
+        voter.deliver_status(peer, SLOT + WINDOW);
+    }
+    deliver_suspension_proof(&mut voter, holder);
+    let number = voter.replica.get_membership().get_current().get_number();
+    assert_eq!(number, 0, "the abandoned proof was adopted");
+}
+
+/// Returns the status with which `holder` has announced the proof.
+fn deliver_suspension_proof(voter: &mut Harness, holder: ValidatorIndex) -> Status {
     let status = Status {
         proof_count: 1,
         ..Status::default()
@@ -83,6 +94,15 @@ fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
         holder,
         Message::Proofs(vec![build_suspension_proof(voter.quorum)]),
     );
+    status
+}
+
+/// KB296. It keeps the proof, since retired keys could send the same statuses against a real one.
+#[test]
+fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
+    let mut voter = Harness::start_voter();
+    let [holder, peers @ ..] = voter.quorum.0;
+    let status = deliver_suspension_proof(&mut voter, holder);
     let first_slot = voter
         .replica
         .get_membership()

@@ -14,7 +14,7 @@ use delmora_types::{
 use nix::sys::signal::Signal;
 use tokio::runtime::Runtime;
 
-use crate::local_network::LocalNetwork;
+use crate::local_network::{Host, LocalNetwork};
 use crate::operators::*;
 use crate::support::*;
 
@@ -603,9 +603,30 @@ fn a_change_is_not_reported_in_force_from_before_its_proposal() {
     }
 }
 
+const ABANDONED_TEXT: &str = "peers have continued without configuration 1";
+
 /// KB298.
 #[test]
 fn a_validator_of_an_abandoned_set_is_unready_with_the_cause() {
+    start_validator_of_abandoned_set(|host| host.wait_for_text("/readyz", ABANDONED_TEXT));
+}
+
+/// KB298.
+#[test]
+#[should_panic = "validator 3 runs on its abandoned chain"]
+fn a_validator_of_an_abandoned_set_exits_with_the_cause() {
+    start_validator_of_abandoned_set(|host| {
+        let has_exited = || host.read_log().contains("conflicts with a certified one");
+        wait_until("validator 3 exits or reports the cause", || {
+            let response = fetch_response(&host.api_address, "/readyz").unwrap_or_default();
+            (has_exited() || response.contains(ABANDONED_TEXT)).then_some(())
+        });
+        assert!(has_exited(), "validator 3 runs on its abandoned chain");
+    });
+}
+
+/// Starts validator 3 from a chain that its peers have abandoned, and passes its host to `check_host`.
+fn start_validator_of_abandoned_set(check_host: fn(&Host)) {
     let (network, mut validators, directory) = start_network();
     let (path, first_port) = (directory.path(), find_free_ports());
     let get_address = |offset: u16| format!("127.0.0.1:{}", first_port + offset);
@@ -631,5 +652,5 @@ fn a_validator_of_an_abandoned_set_is_unready_with_the_cause() {
     }
     peers[0].wait_for_slot(last_slot + 50);
     let _validator = host.spawn_validator();
-    host.wait_for_text("/readyz", "peers have continued without configuration 1");
+    check_host(host);
 }

@@ -418,16 +418,15 @@ fn commit_to_cap(mut chain: CappedChain, offset_ms: u64) -> Vec<Hash> {
     hashes
 }
 
-/// KB692. The attacker is member 0. Its copy of the chain sets the guessed cap with a record of its own.
-#[test]
-fn no_commitment_confirms_a_guess_of_a_cap_that_precedes_all_transfers() {
+/// The attacker is member 0. Its copy of the chain sets the guessed cap with a record of its own.
+fn assert_no_guess_is_confirmed(salts_agent_records: bool) {
     let public_key = get_agent_key().get_public_key();
     for is_agent_in_genesis in [true, false] {
         let [actual, guessed] = [0, 1].map(|offset_ms| {
             let settlement = InitialSettlement::new(public_key, Vec::new());
             let parameters = Parameters {
                 settlement: is_agent_in_genesis.then(|| settlement.into()),
-                salts_agent_records: true,
+                salts_agent_records,
                 ..build_parameters()
             };
             let mut chain = Chain::from_parameters(4, parameters);
@@ -441,6 +440,19 @@ fn no_commitment_confirms_a_guess_of_a_cap_that_precedes_all_transfers() {
             "a commitment confirms the guessed cap"
         );
     }
+}
+
+/// KB692.
+#[test]
+fn no_commitment_confirms_a_guess_of_a_cap_that_precedes_all_transfers() {
+    assert_no_guess_is_confirmed(true);
+}
+
+/// KB692, on a genesis of release 0.5.0.
+#[test]
+#[should_panic = "a commitment confirms the guessed cap"]
+fn no_commitment_confirms_a_guess_of_a_first_cap_on_an_earlier_genesis() {
+    assert_no_guess_is_confirmed(false);
 }
 
 /// The chains of release 0.5.0 replay only if this holds.

@@ -242,6 +242,16 @@ fn the_accept_timeout_is_not_extended_while_all_links_are_up() {
     assert_timeout_is_not_doubled(&cluster);
 }
 
+/// KB115.
+#[test]
+#[should_panic = "an idle connection stayed open"]
+fn the_accept_timeout_is_not_extended_while_a_link_is_down() {
+    let cluster = Cluster::new();
+    let _validator = cluster.start_validator(0);
+    measure_idle_lifetime(&cluster);
+    assert_timeout_is_not_doubled(&cluster);
+}
+
 /// Until its first byte, this peer equals an idle host, which therefore gets the same timeout (KB115).
 #[test]
 fn a_peer_whose_first_byte_exceeds_the_accept_timeout_connects_at_its_next_attempt() {

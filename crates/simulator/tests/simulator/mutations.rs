@@ -385,16 +385,8 @@ fn every_mutation_violates_an_invariant() {
                 let verdict = run_schedule(configure_validators(scenario, |config| {
                     config.mutation = Some(mutation)
                 }));
-                // The audit of a rolled-back validator can find a false absence before it forks the chain.
-                let is_rollback = matches!(
-                    mutation,
-                    Mutation::SkipSilentPeers | Mutation::TrustWalBehindRecord
-                );
                 assert_eq!(
-                    verdict.map_err(|violation| match violation.invariant {
-                        Invariant::ExactlyOnce if is_rollback => Invariant::Agreement,
-                        invariant => invariant,
-                    }),
+                    verdict.map_err(|violation| violation.invariant),
                     Err(expected),
                     "{mutation}"
                 );

@@ -173,12 +173,19 @@ pub fn forge_a_checkpoint_with_the_retired_set(mut scenario: Scenario) -> Verdic
 
 #[test]
 fn the_last_old_slot_gets_a_checkpoint_for_the_new_set_in_a_halt() -> Verdict {
-    require_checkpoint_in_a_halt(0)
+    require_checkpoint_in_a_halt(0, 4)
 }
 
 #[test]
 fn the_last_old_slot_gets_a_checkpoint_for_a_disjoint_set_in_a_halt() -> Verdict {
-    require_checkpoint_in_a_halt(4)
+    require_checkpoint_in_a_halt(4, 4)
+}
+
+/// KB100.
+#[test]
+#[should_panic = "clients refuse the checkpoint"]
+fn the_last_old_slot_gets_a_checkpoint_without_a_quorum_of_the_ended_set() {
+    require_checkpoint_in_a_halt(4, 2).unwrap();
 }
 
 #[test]
@@ -199,8 +206,9 @@ fn a_single_validator_proves_its_last_slot_in_a_halt() -> Verdict {
     Ok(())
 }
 
-/// Three validators join, and stop before the first slot of their set.
-fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
+/// Three validators join, and stop before the first slot of their set. After the last old slot,
+/// `running_count` of the four earlier ones keep running.
+fn require_checkpoint_in_a_halt(removed_count: usize, running_count: u16) -> Verdict {
     let change = PlannedChange::ReplaceValidators {
         added_count: 3,
         removed_count,
@@ -210,9 +218,18 @@ fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
         simulation.get_governance().get_latest().get_number() == 1
     })?;
     simulation.start_fault(Fault::Crash((4..7).into(), Crash::Kill))?;
+    if running_count < 4 {
+        let first_slot = simulation.get_governance().get_latest().get_first_slot();
+        simulation.run_until("the last old slot is finalized", 10_000, |simulation| {
+            simulation.get_lowest_finalized((0..4).into()).next() == first_slot
+        })?;
+        simulation.run_for(1_000)?;
+        let stopped = usize::from(running_count)..4;
+        simulation.start_fault(Fault::Crash(stopped.into(), Crash::Kill))?;
+    }
     simulation.run_for(10_000)?;
     let latest = simulation.get_governance().get_latest();
-    for index in 0..4 {
+    for index in 0..running_count {
         let checkpoint = simulation.get_checkpoint(ValidatorIndex(index)).unwrap();
         assert_eq!(checkpoint.slot.next(), latest.get_first_slot());
         let is_accepted = match removed_count {

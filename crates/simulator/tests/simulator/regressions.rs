@@ -222,19 +222,26 @@ fn includes_transfers_although_only_a_censoring_leader_meets_its_deadlines() -> 
 /// See `journal/chain-quality.md`.
 #[test]
 fn a_censoring_leader_delays_transfers_by_at_most_two_leader_rotations() {
-    assert_censorship_ends_within(4);
+    assert_censorship_ends_within(4, 8);
+}
+
+/// KB585.
+#[test]
+#[should_panic = "the transfers of seed"]
+fn transfers_are_finalized_within_four_slots_despite_a_censoring_leader() {
+    assert_censorship_ends_within(4, 4);
 }
 
 /// A limit: `journal/bugs/kb27-leaders-that-control-delays.md`.
 #[test]
 #[should_panic = "transfers are censored"]
 fn a_censoring_leader_delays_transfers_only_by_its_own_slot() {
-    assert_censorship_ends_within(1);
+    assert_censorship_ends_within(1, 8);
 }
 
 /// One of four validators receives no batches, and only its proposals arrive in the leader views.
 /// Returns the slots until the first that a coin view decides.
-fn count_censored_slots(seed: u64) -> u64 {
+fn count_censored_slots(seed: u64, max_delay_slots: u64) -> u64 {
     let mut simulation = start_network(Scenario::new(seed, 4), BOOT_MS).unwrap();
     let (all, leader) = (simulation.get_all(), simulation.get_minority(0));
     let leader_proposals = Selector {
@@ -256,7 +263,10 @@ fn count_censored_slots(seed: u64) -> u64 {
     result.unwrap();
     // A batch whose proposal loses a coin view is proposed again after the slots that were open with it.
     let slot_count = simulation.get_tip().0 - first_slot.0;
-    assert!(slot_count <= 8, "seed {seed} takes {slot_count} slots");
+    assert!(
+        slot_count <= max_delay_slots,
+        "the transfers of seed {seed} take {slot_count} slots"
+    );
     let backup_views = simulation.get_scenario().parameters.backup_views;
     let get_view = |count| {
         simulation
@@ -270,8 +280,9 @@ fn count_censored_slots(seed: u64) -> u64 {
         .unwrap()
 }
 
-fn assert_censorship_ends_within(max_slot_count: u64) {
-    let slot_counts = Vec::from_iter((1..=8).map(count_censored_slots));
+fn assert_censorship_ends_within(max_slot_count: u64, max_delay_slots: u64) {
+    let slot_counts =
+        Vec::from_iter((1..=8).map(|seed| count_censored_slots(seed, max_delay_slots)));
     assert!(
         slot_counts.iter().all(|count| *count <= max_slot_count),
         "transfers are censored for {slot_counts:?} slots"

@@ -61,7 +61,8 @@ impl IoPriority {
         PreviousDeadline(YIELD_DEADLINE.replace(Instant::now().checked_add(timeout)))
     }
 
-    pub(super) fn get_current() -> Self {
+    /// Returns the priority of the calling thread's I/O.
+    pub fn get_current() -> Self {
         match YIELD_DEADLINE.get() {
             Some(deadline) if deadline <= Instant::now() => Self::Foreground,
             _ => PRIORITY.get(),

@@ -153,6 +153,30 @@ fn own_suspensions_and_moves_cannot_be_forged_or_replayed() {
     chain.assert_skipped(&relocation, "cannot change it alone");
 }
 
+/// KB1031. A faulty validator has kept the record of a `set-address` that failed.
+#[test]
+#[should_panic = "the withheld address has undone the move"]
+fn a_withheld_address_does_not_undo_a_later_move() {
+    let (mut chain, index) = (Chain::with_version(4), ValidatorIndex(2));
+    let action = ValidatorAction::SetAddress {
+        address: "held:1".into(),
+        last_slot: Slot(1) + ValidatorAction::MOVE_VALIDITY_SLOTS,
+    };
+    let withheld = action.sign(&chain.network_id, index, &chain.keys[2]);
+    let moved = chain.apply_change(vec![Operation::MoveValidator {
+        index,
+        region: "region".into(),
+        address: "moved:1".into(),
+    }]);
+    assert_eq!(moved.get_validators()[2].address, "moved:1");
+    chain.append_block(vec![withheld.to_batch()]);
+    assert_eq!(
+        chain.get_governance().get_latest().get_validators()[2].address,
+        "moved:1",
+        "the withheld address has undone the move"
+    );
+}
+
 #[test]
 fn a_validator_can_undo_one_change_of_its_address() {
     let mut chain = Chain::new(4, Some(100_000));

@@ -241,3 +241,23 @@ fn no_role_gets_a_key_that_any_role_has_lost() {
     ];
     assert_error_contains(check_keys(&chain, operations), "needs a new key");
 }
+
+/// KB1030.
+#[test]
+#[should_panic = "a replaced key of the agent is accepted"]
+fn a_replaced_settlement_agent_is_not_appointed_again() {
+    let mut chain = Chain::with_version(4);
+    let [replaced, current] = [9, 10].map(|index| Operation::SetSettlementAgent {
+        public_key: chain.keys[index].get_public_key(),
+    });
+    for operation in [replaced.clone(), current] {
+        assert_eq!(check_keys(&chain, vec![operation.clone()]), Ok(()));
+        chain.append_block(vec![chain.approve_change(vec![operation]).to_batch()]);
+        chain.append_window();
+    }
+    assert_eq!(chain.get_governance().get_change_count(), 2);
+    assert!(
+        check_keys(&chain, vec![replaced]).is_err(),
+        "a replaced key of the agent is accepted"
+    );
+}

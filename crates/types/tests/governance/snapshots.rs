@@ -1,7 +1,7 @@
 //! The cost of a false snapshot (R11).
 
 use allocation_counter::measure;
-use delmora_types::governance::{Amendment, GovernanceRecord, Operation};
+use delmora_types::governance::{Amendment, Change, GovernanceRecord, Operation};
 use delmora_types::*;
 
 use crate::amendments::build_false_member;
@@ -62,9 +62,9 @@ fn a_false_snapshot_is_refused_before_its_configurations_are_built() {
     assert!(allocations.bytes_total < 8 * byte_count, "{allocations:?}");
 }
 
-/// KB524. A change of nearly the largest size is offered for every slot of a window.
-#[test]
-fn the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_admitted() {
+/// Offers a change of nearly the largest size for every slot of a window, and returns how many are
+/// executed. A block holds one if `is_included` accepts it.
+fn assert_state_fits_in_sync_reply(is_included: fn(&ChainState, &Change) -> bool) -> u64 {
     let parameters = Parameters {
         window: 16,
         ..Parameters::new(GENESIS_TIME_MS)
@@ -79,7 +79,7 @@ fn the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_admitted() {
                 .get_public_key(),
         };
         let record = chain.approve_change((first_id..first_id + 1_700).map(add_member).collect());
-        let is_admitted = matches!(&record, GovernanceRecord::Change { change, .. } if chain.ledger.state.has_room_for(change));
+        let is_admitted = matches!(&record, GovernanceRecord::Change { change, .. } if is_included(&chain.ledger.state, change));
         chain.append_block(Vec::from_iter(is_admitted.then(|| record.to_batch())));
         let (state, configuration) = (&chain.ledger.state, chain.ledger.state.get_configuration());
         let block_bytes = size_limits::get_max_finalized_block_bytes(
@@ -89,8 +89,21 @@ fn the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_admitted() {
         let limit = size_limits::MessageLimits::from_configuration(configuration).max_sync_bytes;
         assert!(
             byte_count <= limit,
-            "slot {slot}: {byte_count} bytes exceed {limit}"
+            "the state exceeds a sync reply in slot {slot}: {byte_count} bytes against {limit}"
         );
     }
-    assert_eq!(chain.get_governance().get_change_count(), 2);
+    chain.get_governance().get_change_count()
+}
+
+/// KB524.
+#[test]
+fn the_state_fits_in_a_sync_reply_beside_a_full_block_whatever_is_admitted() {
+    assert_eq!(assert_state_fits_in_sync_reply(ChainState::has_room_for), 2);
+}
+
+/// KB524. A faulty proposer needs no admission.
+#[test]
+#[should_panic = "the state exceeds a sync reply"]
+fn the_state_fits_in_a_sync_reply_whatever_a_faulty_proposer_includes() {
+    assert_state_fits_in_sync_reply(|_, _| true);
 }

@@ -2,7 +2,7 @@
 
 use delmora_core::ResumeReason;
 use delmora_simulator::{Crash, Fault, Scenario, Simulation, ValidatorSet, Verdict};
-use delmora_types::ValidatorIndex;
+use delmora_types::{Slot, ValidatorIndex};
 
 use super::resume::list_resume_reasons;
 use crate::support::{SLOT_MS, Steps, configure_validators, start_default_network, start_network};
@@ -332,6 +332,77 @@ fn the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs() -> Verd
         require_steady_slots(&mut simulation)?;
     }
     Ok(())
+}
+
+/// KB1111. A booted host accepts its clock if that is at most 10 s ahead of the signing peers.
+#[test]
+#[should_panic = "the step has entered the chain"]
+fn rolling_reboots_admit_no_step_of_five_seconds() {
+    let measure_offset_ms = || -> Verdict<i64> {
+        let mut simulation = start_booting_network(4)?;
+        simulation.start_fault(step_all_clocks(&simulation, 5_000))?;
+        simulation.run_for(10_000)?;
+        assert!(get_clock_offset_ms(&simulation) < -4_000);
+        for validator in simulation.get_all().iter() {
+            simulation.run_with_fault(Fault::Crash(validator.into(), Crash::Reboot), 1_000)?;
+            simulation.run_for(10_000)?;
+        }
+        Ok(get_clock_offset_ms(&simulation))
+    };
+    let offset_ms = measure_offset_ms().unwrap();
+    assert!(
+        offset_ms < -4_000,
+        "the step has entered the chain: offset_ms is {offset_ms}"
+    );
+}
+
+/// KB68.
+#[test]
+#[should_panic = "the chain's time lags"]
+fn the_chain_has_the_right_time_after_a_suspension_of_all_hosts() {
+    let mut simulation = start_network(Scenario::new(1, 4), 3_000).unwrap();
+    simulation.set_load_running(false);
+    (simulation.suspend_hosts(simulation.get_all(), 600_000)).unwrap();
+    simulation.run_for(60_000).unwrap();
+    let offset_ms = get_clock_offset_ms(&simulation);
+    assert!(
+        offset_ms.abs() < 100,
+        "the chain's time lags: offset_ms is {offset_ms}"
+    );
+}
+
+/// KB331. A proposer stamps at most 1 s above its own clock, and the overdue slots allow any earlier time.
+#[test]
+#[should_panic = "the first timestamps are early"]
+fn a_clock_that_is_behind_makes_no_timestamp_early_after_an_outage() {
+    const OUTAGE_MS: u64 = 600_000;
+    let measure_gap_ms = || -> Verdict<u64> {
+        let mut simulation = start_booting_network(4)?;
+        let crash = simulation.start_fault(Fault::Crash(simulation.get_all(), Crash::Reboot))?;
+        simulation.run_for(OUTAGE_MS)?;
+        let last_slot = simulation.get_tip();
+        simulation.start_fault(Fault::ClockStep {
+            validators: (2..3).into(),
+            offset_ms: -120_000,
+        })?;
+        simulation.end_fault(crash)?;
+        simulation.run_for(4_000)?;
+        simulation.resume_validators((0..2).into())?;
+        simulation.run_for(20_000)?;
+        assert!(simulation.get_tip() > last_slot + 40);
+        let get_timestamp_ms = |slot| {
+            let block = &simulation.get_block(Slot(slot)).unwrap().block;
+            block.get_header().timestamp_ms
+        };
+        // The slots that were open at the crash can have blocks from before it.
+        let slots = last_slot.0 + 9..=simulation.get_tip().0;
+        Ok(slots.map(get_timestamp_ms).min().unwrap() - get_timestamp_ms(last_slot.0))
+    };
+    let gap_ms = measure_gap_ms().unwrap();
+    assert!(
+        gap_ms >= OUTAGE_MS,
+        "the first timestamps are early: gap_ms is {gap_ms}"
+    );
 }
 
 /// At most `f` hosts kept running, so no peer can confirm the clocks of the suspended ones.

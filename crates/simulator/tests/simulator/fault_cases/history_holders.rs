@@ -35,9 +35,7 @@ pub fn hand_over_to_a_set_without_cold_stores(mut scenario: Scenario) -> Verdict
     simulation.plan_change(0, replacement);
     simulation.require_planned_changes()?;
     simulation.run_for(10_000)?;
-    // Range sync can replay the chain before a state arrives. The holders must be fewer than `f + 1`.
-    let has_all_slots = |validator: &_| count_missing_slots(&simulation, *validator) == 0;
-    assert!(joining.iter().filter(has_all_slots).count() <= 1);
+    assert!((joining.iter()).all(|validator| count_missing_slots(&simulation, validator) > 0));
     simulation.require_reconfiguration()
 }
 

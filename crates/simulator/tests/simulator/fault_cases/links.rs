@@ -1,9 +1,9 @@
 //! Links fail silently, in one direction or for part of the network.
 
-use delmora_simulator::{Crash, Fault, LinkEffect, ValidatorSet, Verdict};
+use delmora_simulator::{Crash, Fault, LinkEffect, Scenario, ValidatorSet, Verdict};
 use delmora_types::ValidatorIndex;
 
-use crate::support::{SLOT_MS, Steps, start_default_network};
+use crate::support::{SLOT_MS, Steps, start_default_network, start_network};
 
 #[test]
 fn vanished_validator_restarts_at_once_and_signs_within_seconds() -> Verdict {
@@ -40,4 +40,22 @@ fn progress_continues_under_one_way_cuts_and_partly_connected_leaders() -> Verdi
         simulation.require_full_recovery()?;
     }
     Ok(())
+}
+
+/// Validator 2 could relay the messages of validator 0.
+#[test]
+#[should_panic = "the cut halts the chain"]
+fn progress_continues_under_a_one_way_cut_beside_f_crashes() {
+    let count_slots = || {
+        let mut simulation = start_network(Scenario::new(1, 4), 3_000)?;
+        simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
+        simulation.start_fault(Fault::Link {
+            from: (0..1).into(),
+            to: (1..2).into(),
+            effect: LinkEffect::Drop,
+        })?;
+        simulation.run_for(30_000)?;
+        simulation.count_slots(60_000)
+    };
+    assert!(count_slots().unwrap() > 0, "the cut halts the chain");
 }

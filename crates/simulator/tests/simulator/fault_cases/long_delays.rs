@@ -140,3 +140,10 @@ fn the_chain_advances_over_links_of_500_bytes_a_second() {
 fn the_chain_advances_over_links_of_250_bytes_a_second() {
     assert_progress_on_narrow_links(250);
 }
+
+/// KB270.
+#[test]
+#[should_panic = "no slot is finalized"]
+fn the_chain_advances_over_links_of_100_bytes_a_second() {
+    assert_progress_on_narrow_links(100);
+}
