@@ -1,7 +1,9 @@
 //! Certificates and proofs of two chains, which an override or more than `f` faulty validators can produce.
 
 use delmora_core::message::{Position, RejoinAnswer, Statement, Status, VoteKind};
-use delmora_core::{Message, Record, RejoinState, SigningState, StopReason};
+use delmora_core::{
+    FloorOverride, Message, OverrideStatus, Record, RejoinState, SigningState, StopReason,
+};
 use delmora_execution::MemoryLedger;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{Block, CertifiedBlock, Manifest, Slot, ValidatorIndex};
@@ -196,4 +198,31 @@ fn an_override_of_release_0_4_0_signs_until_a_later_chain_disputes_it() {
     assert_eq!(get_state(&voter), SigningState::OverrideDisputed);
     voter.restart_process();
     assert_eq!(get_state(&voter), SigningState::OverrideDisputed);
+}
+
+/// KB1100. Release 0.5.0 has inferred that override from the floor of an abandoned chain.
+#[test]
+fn a_disputed_override_of_a_future_slot_prevents_no_signature() {
+    let window = NETWORK.genesis.get_parameters().window;
+    let slot = Slot(100 * window);
+    let records = vec![
+        Record::Rejoin(RejoinState {
+            position: Position {
+                signing_floor: slot + (3 * window + 1),
+                wal_sequence: 0,
+            },
+            is_floor_overridden: true,
+            ..RejoinState::default()
+        }),
+        Record::Override(FloorOverride {
+            slot,
+            time_ms: u64::MAX,
+            status: OverrideStatus::Disputed,
+        }),
+    ];
+    let voter = Harness::start_at(Harness::start_voter().index, START_MS, records);
+    assert_eq!(
+        voter.replica.get_report().signing_state,
+        SigningState::Signing { floor: Slot(0) }
+    );
 }

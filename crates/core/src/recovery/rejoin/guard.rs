@@ -28,6 +28,15 @@ pub(super) struct SigningGuard {
     verified_position: Option<Position>,
 }
 
+/// Release 0.4.0 logged only the override's position, and no time that a block could confirm.
+fn infer_legacy_override(position: Position, window: u64) -> FloorOverride {
+    FloorOverride {
+        slot: position.signing_floor.saturating_sub(3 * window + 1),
+        time_ms: u64::MAX,
+        status: OverrideStatus::Unconfirmed,
+    }
+}
+
 impl SigningGuard {
     /// `floor_override` is the last such record, unless a later loss or floor has ended it.
     pub fn new(
@@ -37,17 +46,13 @@ impl SigningGuard {
         floor_override: Option<FloorOverride>,
     ) -> Self {
         let window = context.get_parameters().window;
-        // Release 0.4.0 logged only the override's position, and no time that a block could confirm.
-        let legacy_override = FloorOverride {
-            slot: logged.position.signing_floor.saturating_sub(3 * window + 1),
-            time_ms: u64::MAX,
-            status: OverrideStatus::Unconfirmed,
-        };
+        let legacy_override = infer_legacy_override(logged.position, window);
         // A position further ahead continues from the floor of an abandoned chain, and dates no override.
-        let legacy_override =
-            Some(legacy_override).filter(|record| record.slot <= context.chain.get_window_end());
-        let floor_override = floor_override.or(legacy_override).filter(|record| {
-            logged.is_override_in_effect() && record.status != OverrideStatus::Confirmed
+        // Release 0.5.0 infers one from it, and can have logged that.
+        let floor_override = Some(floor_override.unwrap_or(legacy_override)).filter(|record| {
+            logged.is_override_in_effect()
+                && record.status != OverrideStatus::Confirmed
+                && (record.time_ms != u64::MAX || record.slot <= context.chain.get_window_end())
         });
         let state = match floor_override.map(|record| record.status) {
             _ if logged.is_state_lost => SigningState::StateLost,
@@ -129,6 +134,7 @@ impl SigningGuard {
                 };
                 self.logged.is_floor_overridden = true;
                 self.logged.pruned_through = self.logged.pruned_through.max(floor);
+                self.log_absent_override(context, outbox);
                 outbox.count_event(Event::SigningFloorSet);
             }
             Trigger::OverrideApplied(slot) => self.apply_override(context, outbox, slot, returned),
@@ -210,6 +216,27 @@ impl SigningGuard {
     pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
         self.logged.pruned_through = self.logged.pruned_through.max(slot);
         self.log_state(context, outbox);
+        self.log_absent_override(context, outbox);
+    }
+
+    /// Logs a confirmed override for as long as a start would otherwise infer an unconfirmed one from
+    /// the floor of an abandoned chain. Release 0.5.0 obeys that record too.
+    fn log_absent_override(&self, context: &Context, outbox: &mut Outbox) {
+        let (slot, window) = (
+            context.chain.get_finalized(),
+            context.get_parameters().window,
+        );
+        let inferred = infer_legacy_override(self.logged.position, window);
+        if self.logged.is_override_in_effect()
+            && self.floor_override.is_none()
+            && slot < inferred.get_last_slot(window)
+        {
+            let record = FloorOverride {
+                status: OverrideStatus::Confirmed,
+                ..inferred
+            };
+            outbox.log_record(context.get_retention_slot(), Record::Override(record));
+        }
     }
 
     /// Logs and signs the next position. The caller publishes it only after the fsync.

@@ -1,5 +1,6 @@
 //! Operators override the signing floor after more than `f` lost disks.
 
+use delmora_core::Event;
 use delmora_simulator::{
     Crash, DiskLoss, Fault, LinkEffect, MessageClass, Scenario, Selector, Simulation, ValidatorSet,
     Verdict,
@@ -359,9 +360,9 @@ fn require_revocation(has_restarts: bool) -> Verdict {
 }
 
 /// KB1100: every cold store holds a floor of an abandoned chain, far beyond the slot of the override.
-fn override_below_abandoned_floor() -> Verdict<Simulation> {
+fn override_below_abandoned_floor(floor: Slot) -> Verdict<Simulation> {
     let mut scenario = configure_validators(Scenario::new(1, 4), |config| {
-        config.witnessed_position.signing_floor = Slot(100_000)
+        config.witnessed_position.signing_floor = floor
     });
     scenario.parameters.window = 8;
     let mut simulation = Simulation::start(scenario)?;
@@ -376,7 +377,7 @@ fn override_below_abandoned_floor() -> Verdict<Simulation> {
 
 #[test]
 fn a_floor_of_an_abandoned_chain_does_not_silence_a_later_restart() -> Verdict {
-    let mut simulation = override_below_abandoned_floor()?;
+    let mut simulation = override_below_abandoned_floor(Slot(100_000))?;
     simulation.run_with_fault(Fault::Crash((0..1).into(), Crash::Kill), 10_000)?;
     simulation.wait_for_signing(simulation.get_all(), 60_000)?;
     simulation.require_full_recovery()
@@ -384,7 +385,10 @@ fn a_floor_of_an_abandoned_chain_does_not_silence_a_later_restart() -> Verdict {
 
 #[test]
 fn a_floor_of_an_abandoned_chain_does_not_silence_a_replaced_disk() -> Verdict {
-    let (mut simulation, replaced) = (override_below_abandoned_floor()?, ValidatorIndex(0));
+    let (mut simulation, replaced) = (
+        override_below_abandoned_floor(Slot(100_000))?,
+        ValidatorIndex(0),
+    );
     lose_disks(&mut simulation, replaced.into(), DiskLoss::Wipe)?;
     simulation.run_for(30_000)?;
     simulation.run_with_fault(Fault::Crash(replaced.into(), Crash::PowerLoss), 10_000)?;
@@ -394,4 +398,27 @@ fn a_floor_of_an_abandoned_chain_does_not_silence_a_replaced_disk() -> Verdict {
     assert!(simulation.count_slots(20_000)? > 40);
     simulation.end_fault(crash)?;
     simulation.require_full_recovery()
+}
+
+/// Three windows below it, the abandoned floor equals the position of an override of release 0.4.0.
+#[test]
+fn a_restart_just_below_the_floor_of_an_abandoned_chain_sets_no_floor() -> Verdict {
+    const FLOOR: Slot = Slot(1_000);
+    for has_replaced_disk in [false, true] {
+        let mut simulation = override_below_abandoned_floor(FLOOR)?;
+        if has_replaced_disk {
+            lose_disks(&mut simulation, (0..1).into(), DiskLoss::Wipe)?;
+        }
+        simulation.run_until("the floor is near", 200_000, |simulation| {
+            simulation.get_tip() + 3 * 8 >= FLOOR
+        })?;
+        let floor_count = simulation.get_event_count(Event::SigningFloorSet);
+        simulation.run_with_fault(Fault::Crash((0..1).into(), Crash::Kill), 5_000)?;
+        simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+        assert_eq!(
+            simulation.get_event_count(Event::SigningFloorSet),
+            floor_count
+        );
+    }
+    Ok(())
 }
