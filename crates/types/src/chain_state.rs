@@ -17,6 +17,7 @@ use crate::error::ensure;
 use crate::finalized_block::build_step;
 use crate::governance::{
     Change, ConfigurationProof, Governance, GovernanceRecord, GovernanceSnapshot, Operation,
+    check_agent_key,
 };
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
@@ -367,7 +368,8 @@ impl ChainState {
             "operations",
             "this network has no settlement agent; add --settlement-agent to this change"
         );
-        Ok(())
+        let current_key = terms.and_then(|terms| terms.agent_public_key);
+        check_agent_key(self.get_configuration(), current_key, operations)
     }
 
     /// Returns why the next slot must not execute `record`.

@@ -17,6 +17,7 @@ pub use amendment::{Amendment, ConfigurationProof, ProvedConfiguration, Validato
 pub use change::{Change, Operation};
 pub use dealing::{Dealing, EncryptedShares};
 pub use history::{ConfigurationHistory, TrustedConfiguration};
+pub(crate) use key_rules::check_agent_key;
 pub use leader_report::{LeaderObservation, LeaderReport};
 pub use participant::Participant;
 pub use post_dated_times::PostDatedTimes;

@@ -70,6 +70,26 @@ fn iter_keys<'a>(
     (members.iter().flat_map(MemberInfo::iter_keys)).chain(validator_keys)
 }
 
+fn find_first_agent_key(configuration: &Configuration) -> Option<PublicKey> {
+    let settlement = configuration.get_parameters().settlement.as_ref()?;
+    settlement.terms.agent_public_key
+}
+
+/// Requires that `operations` do not appoint the agent of the genesis again. No proof lists a later one.
+pub(crate) fn check_agent_key(
+    configuration: &Configuration,
+    current_key: Option<PublicKey>,
+    operations: &[Operation],
+) -> Result<()> {
+    let mut keys = operations.iter().filter_map(KeyRole::from_operation);
+    match find_first_agent_key(configuration) {
+        Some(key) if current_key != Some(key) && keys.any(|new| new == (KeyRole::Agent, key)) => {
+            Err(KeyRole::Agent.reject_used_key(key))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Change {
     /// Returns whether [`Self::check_keys`] depends on the proofs.
     pub fn assigns_key(&self) -> bool {
@@ -120,6 +140,11 @@ impl Change {
             .chain(amended_keys);
         if let Some((key, role)) = earlier_keys.find_map(|key| new_keys.get_key_value(&key)) {
             return Err(role.reject_used_key(*key));
+        }
+        if let Some(key) = find_first_agent_key(genesis)
+            && let Some(role) = new_keys.get(&key).filter(|role| **role != KeyRole::Agent)
+        {
+            return Err(role.reject_used_key(key));
         }
         let replaced =
             BTreeSet::from_iter(

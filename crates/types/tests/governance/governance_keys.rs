@@ -3,8 +3,8 @@
 use delmora_types::governance::*;
 use delmora_types::*;
 
-use crate::chain::Chain;
-use crate::common::assert_error_contains;
+use crate::chain::{Chain, WINDOW};
+use crate::common::{GENESIS_TIME_MS, assert_error_contains};
 
 /// The arguments are indexes of `chain.keys`.
 fn set_key(chain: &Chain, validator: usize, governance: usize) -> Operation {
@@ -260,4 +260,29 @@ fn a_replaced_settlement_agent_is_not_appointed_again() {
         check_keys(&chain, vec![replaced]).is_err(),
         "a replaced key of the agent is accepted"
     );
+}
+
+/// KB1030.
+#[test]
+fn the_settlement_agent_of_the_genesis_gets_no_role_after_its_replacement() {
+    let [public_key, successor_key] =
+        [7, 8].map(|seed| SecretKey::from_seed([seed; 32]).get_public_key());
+    let parameters = Parameters {
+        window: WINDOW,
+        settlement: Some(settlement::InitialSettlement::new(public_key, Vec::new()).into()),
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    let network = dealer::deal_network(1, parameters, &[("region", "host:1"); 4], 2).unwrap();
+    let mut chain = Chain::from_network(network);
+    let appoint_agent = |public_key| vec![Operation::SetSettlementAgent { public_key }];
+    assert_eq!(check_keys(&chain, appoint_agent(public_key)), Ok(()));
+    let replacement = chain.approve_change(appoint_agent(successor_key));
+    chain.append_block(vec![replacement.to_batch()]);
+    let id = MemberId(0);
+    for operations in [
+        appoint_agent(public_key),
+        vec![Operation::SetMemberKey { id, public_key }],
+    ] {
+        assert_error_contains(check_keys(&chain, operations), "needs a new key");
+    }
 }
