@@ -235,21 +235,48 @@ mod tests {
         );
     }
 
-    /// KB1035. The quota permits seven payments.
-    #[test]
-    fn a_refused_transfer_is_restored_only_from_a_later_submission() {
+    /// The quota permits seven payments.
+    fn deal_network_with_quota() -> DealtNetwork {
         let parameters = Parameters {
             permanent_id_quota: Some(8),
             ..Parameters::new(GENESIS_TIME_MS)
         };
-        let network = deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 1).unwrap();
+        deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 1).unwrap()
+    }
+
+    fn open_manual_ledger(network: &DealtNetwork) -> (tempfile::TempDir, DataDirectory, Ledger) {
         let (genesis, root) = (&network.genesis, tempfile::tempdir().unwrap());
         let public_key = &genesis.get_validators()[0].public_key;
         let directory =
             DataDirectory::open(root.path(), &genesis.get_network_id(), public_key).unwrap();
         let ledger =
             Ledger::open_without_threads(&directory, genesis, LedgerOptions::default(), None);
-        let mut ledger = ledger.unwrap();
+        (root, directory, ledger.unwrap())
+    }
+
+    /// KB1035.
+    #[test]
+    #[should_panic = "the refused transfer is restored"]
+    fn a_transfer_that_a_skipped_slot_has_refused_is_not_restored() {
+        let network = deal_network_with_quota();
+        let [(_root, directory, mut ledger), (_peer_root, _, mut peer)] =
+            [(); 2].map(|()| open_manual_ledger(&network));
+        let transfers = Vec::from_iter((1..=9).map(|id| sign_transfer(&network, id, WINDOW_MS)));
+        log_transfers(&directory, &ledger, &transfers[8..]);
+        append_block(&network, &mut peer, &transfers);
+        append_block(&network, &mut peer, &transfers[..1]);
+        let reader = peer.get_reader();
+        let (state, tip) = (reader.get_state(), reader.read_block(Slot(2)).unwrap());
+        (ledger.install_state(state.as_ref().clone(), &tip)).unwrap();
+        let runs = recover_pending_runs(&network, &directory, &mut ledger);
+        assert!(runs.is_empty(), "the refused transfer is restored");
+    }
+
+    /// KB1035.
+    #[test]
+    fn a_refused_transfer_is_restored_only_from_a_later_submission() {
+        let network = deal_network_with_quota();
+        let (_root, directory, mut ledger) = open_manual_ledger(&network);
         let transfers = Vec::from_iter((1..=10).map(|id| sign_transfer(&network, id, WINDOW_MS)));
         let assert_pending = |ledger: &mut Ledger, indexes: &[usize]| {
             ledger.sync_archive().unwrap();
