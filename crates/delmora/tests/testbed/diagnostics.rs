@@ -77,6 +77,7 @@ fn create_version_3_network() -> LocalNetwork {
 
 /// KB604.
 #[test]
+#[ignore = "needs the binary of release 0.4.0 in DELMORA_PREVIOUS_BINARY"]
 fn status_shows_the_readiness_of_release_0_4_0() {
     let network = create_version_3_network();
     let directory = network.create_operator_directory();
