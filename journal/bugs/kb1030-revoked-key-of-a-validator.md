@@ -7,3 +7,8 @@
 - **Test.** `no_role_gets_a_key_that_any_role_has_lost` gives four kinds of revoked key to each role.
 - **Cost.** A removed validator returns only with a new key, and its successor needs a new governance key. The agent cannot share a member's or a validator's key. A validator that lacks a proof answers 503 to these operations too.
 - **Limit.** No proof lists the settlement agent's keys, so nobody can tell that one was replaced. `--settlement-agent` takes the key itself and no entry, so no stale file selects it.
+
+`a_replaced_settlement_agent_is_not_appointed_again` is expected to fail.
+
+**The agent of the genesis** is known, as a second model tester pointed out. No other role gets its key, and admission refuses to appoint it again once it is replaced. An approver does not know the current agent, so only validators check the latter.
+Test: `the_settlement_agent_of_the_genesis_gets_no_role_after_its_replacement`.
