@@ -215,10 +215,9 @@ impl Admitter {
             copies: Vec::new(),
             unverified: Some((run, run.select_all())),
         }));
-        // A later configuration can have revoked their keys.
-        if tip.get_configuration().get_number() > 0 {
-            self.refuse_invalid(&tip, &mut chunk);
-        }
+        // The configuration that admitted them can be earlier than that of `tip`, or later. `restore_run`
+        // records a key of `tip` as the signer of each transfer that is valid here.
+        self.refuse_invalid(&tip, &mut chunk);
         for (run, valid) in chunk.iter().filter_map(|screened| screened.unverified) {
             let waiter = Waiter::new(persistence.clone());
             (self.pending.table).restore_run(run, valid, &tip, now_ms, monotonic_ms, waiter);

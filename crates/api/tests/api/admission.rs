@@ -224,6 +224,25 @@ async fn restored_transfers_are_pending_and_charged_even_without_an_index() {
     assert_eq!(fixture.submit_now(&transfers[3..]).await[0].status, Pending);
 }
 
+/// KB1004. The archive lacks the chain's first change, which gave the member the key of this transfer.
+#[tokio::test]
+async fn a_restored_transfer_of_a_later_key_is_not_recorded_under_the_key_of_the_genesis() {
+    let fixture = Fixture::start_with_limits(limit_member_to(1)).await;
+    let network_id = fixture.network.genesis.get_network_id();
+    let later_key = delmora_types::SecretKey::from_seed([100; 32]);
+    let transfers = [build_body(0, 1).sign(&network_id, &later_key).unwrap()];
+    fixture.restore_transfers(&transfers);
+    assert_ne!(
+        fixture.look_up_transfer(&transfers[0]).await.status,
+        Pending
+    );
+    fixture.finalize_block(&transfers);
+    assert_eq!(
+        fixture.look_up_transfer(&transfers[0]).await.status,
+        Finalized
+    );
+}
+
 #[tokio::test]
 async fn a_resolved_transfer_stays_charged_until_the_backend_releases_it() {
     let fixture = Fixture::start_with_limits(limit_member_to(1)).await;
