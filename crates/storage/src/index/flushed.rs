@@ -13,13 +13,17 @@ use super::entry::{Entry, KeyHash};
 pub(super) struct FlushedMemtables(VecDeque<Arc<Memtable>>);
 
 impl FlushedMemtables {
-    /// Adds the memtable of the latest flush, and keeps those that have at most `max_entry_count` together.
-    pub fn push_memtable(&mut self, memtable: Arc<Memtable>, max_entry_count: u64) {
+    /// Adds the memtable of the latest flush.
+    pub fn push_memtable(&mut self, memtable: Arc<Memtable>) {
         let first_slot = memtable.buffer.bounds.slots.first;
         if (self.0.front()).is_some_and(|last| last.tip.link.slot.0 + 1 != first_slot) {
             self.0.clear();
         }
         self.0.push_front(memtable);
+    }
+
+    /// Keeps the newest memtables that have at most `max_entry_count` together.
+    pub fn limit_entries(&mut self, max_entry_count: u64) {
         let mut entry_count = 0;
         self.0.retain(|memtable| {
             entry_count += memtable.buffer.entries.capacity() as u64;

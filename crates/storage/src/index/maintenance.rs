@@ -11,7 +11,7 @@ use super::interval::Interval;
 use super::maintenance_state::MaintenanceState;
 use super::manifest::Manifest;
 use super::merge::Merge;
-use super::options::MEMTABLE_SLACK_DIVISOR;
+use super::options::{MEMTABLE_SLACK_DIVISOR, split_unused_filter_bytes};
 use super::policy::Policy;
 use super::table::{Table, report_lost_table, select_random_page};
 use super::table_writer::NewTable;
@@ -69,6 +69,11 @@ impl Maintenance<'_> {
             &mut manifest,
             self.index.context.options.filter_memory_bytes,
         );
+        let (spare_count, unused_bytes) = split_unused_filter_bytes(unused_bytes);
+        let recent_count = self.index.recent_entry_count.load(Relaxed);
+        manifest
+            .flushed
+            .limit_entries(recent_count.max(spare_count));
         (self.index.filter_pages.lock()).set_memory_bytes(unused_bytes);
         (self.index.state.lock()).publish_manifest(&self.index.context, manifest);
         result
@@ -130,10 +135,9 @@ impl Maintenance<'_> {
         if let Some(memtable) = frozen.filter(|memtable| memtable.tip.link.slot <= durable_slot) {
             self.reserve_root_table()?;
             let table = memtable.buffer.write_table(&self.index.context)?;
-            let recent_count = self.index.recent_entry_count.load(Relaxed);
             self.change_manifest(|manifest| {
                 manifest.tip = memtable.tip;
-                (manifest.flushed).push_memtable(memtable.clone(), recent_count);
+                (manifest.flushed).push_memtable(memtable.clone());
                 manifest.add_table(&memtable.buffer, table);
                 manifest.add_gaps([]);
             });

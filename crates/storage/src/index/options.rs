@@ -23,6 +23,19 @@ pub(super) const GENERATION_ENTRY_COUNT: usize = 229_000;
 /// Two full generations, with 33 bytes for each bucket of their tables.
 const MAX_CACHE_BYTES: usize = 2 * GENERATION_ENTRY_COUNT.next_power_of_two() * 33;
 
+/// The flushed entries that stay in memory while the filters leave room: those of about 25 full default blocks.
+const SPARE_RECENT_ENTRY_COUNT: u64 = 350_000;
+
+/// Returns how many flushed entries `unused_bytes` of the filters' memory keep, and the bytes that remain.
+/// The backlog of a stall has many repeats, and each would otherwise cost execution a read.
+pub(super) fn split_unused_filter_bytes(unused_bytes: u64) -> (u64, u64) {
+    let recent_bytes = SPARE_RECENT_ENTRY_COUNT * (ENTRY_BYTES as u64 + 16);
+    match unused_bytes >= 4 * recent_bytes {
+        true => (SPARE_RECENT_ENTRY_COUNT, unused_bytes - recent_bytes),
+        false => (0, unused_bytes),
+    }
+}
+
 /// The `[index]` table of a validator's configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -85,7 +98,7 @@ impl IndexOptions {
         self.filter_memory_bytes as usize + memtable_bytes + MAX_CACHE_BYTES + merge_bytes
     }
 
-    /// Returns how many flushed entries stay in memory: about 30 full blocks, and none at the default size.
+    /// Returns how many flushed entries always stay in memory: about 30 full blocks, and none at the default size.
     pub(super) fn get_recent_entry_count(max_block_bytes: usize) -> u64 {
         (max_block_bytes.saturating_sub(Parameters::new(0).max_block_bytes) / 5) as u64
     }

@@ -182,6 +182,19 @@ fn with_large_blocks_the_repeats_of_recently_flushed_slots_need_no_read() {
     chain.check_entries(&index).unwrap();
 }
 
+/// KB950.
+#[test]
+fn with_unused_filter_memory_the_repeats_of_recently_flushed_slots_need_no_read() {
+    let chain = build_large_chain(30, |_, number| build_key(0, number, None));
+    for (filter_memory_bytes, has_reads) in [(256 << 20, false), (64 << 20, true)] {
+        let index = build_medium_index(1, &chain, filter_memory_bytes);
+        let keys = (50_000..52_500).map(|number| build_key(0, number, None));
+        assert!(index.get_flushed_slot() >= Slot(27));
+        assert_eq!(count_reads(&index, keys) > 0, has_reads);
+        chain.check_entries(&index).unwrap();
+    }
+}
+
 #[test]
 fn post_dated_ids_are_recorded_across_a_restart_and_an_upgrade() {
     let disks = Disks::new(1, false);
