@@ -71,7 +71,7 @@ The window replaces `pushed_ms`, `PUSH_GAP_MS`, `MAX_DEFERRAL_MS`, `are_replies_
 ## Costs
 
 - **A lost target.** `gray-failure --drop-messages` has a maximum of 1,793 ms against 1,374, and a limit of 1,500. Seeds 2 and 3 went from 1,645 and 1,557 to 1,877 and 2,135, together with the client's changes. With held messages it was met.
-  The slowest transfer falls between the first heal and the end of the second, inbound cut. Switching off the window, the reports of silence, the rule for joining and the shorter wait, alone or together, left 1,649 ms or more. The cause is unknown.
+  The slowest transfer falls between the first heal and the end of the second, inbound cut. Switching off the window, the reports of silence, the rule for joining and the shorter wait, alone or together, left 1,649 ms or more. The cause was [in the client](bugs/kb1005-resends-from-an-isolated-validator.md), and the target is met again.
 - **Slow disks everywhere.** A model tester slowed all fsyncs of 100 local validators by 400 ms for 10 s. Neither release 0.5.0 nor commit 44b1a0bf recovered, and the latter left more unfinished: 142,000 to 188,000 against 20,000 to 154,000.
   That commit still had the wrong definition of flooding, and its pools refused up to 2,265 offers for credit, so the raised credit may add to it. It was not run again.
 - `a_fallback_storm_clears_without_coin_views` has a message ratio of 2.94 against its limit of 3, as before these changes. It was 3.004 without a wait of 60 ms before a request while behind. Seeds 2 and 3 gain nothing from that wait, so it was chosen for this seed.

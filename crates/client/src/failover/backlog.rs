@@ -351,13 +351,22 @@ impl Backlog {
         }
     }
 
+    /// Keeps later transfers out of the next request with `transfers`, unless those have reached `MERGE_AGE`.
+    pub fn mark_request_end(&mut self, now: Time, transfers: &[TransferId]) {
+        for id in transfers {
+            if let Some(entry) = self.entries.get_mut(*id) {
+                entry.ends_request =
+                    Some(id) == transfers.last() && now < entry.submitted_at + MERGE_AGE;
+            }
+        }
+    }
+
     /// Restarts the wait of `transfers` at a further validator.
     fn record_resubmission(&mut self, transfers: &[TransferId], outbox: &mut Outbox) {
+        self.mark_request_end(outbox.now, transfers);
         for id in transfers {
             if let Some(entry) = self.entries.get_mut(*id) {
                 entry.waiting_since = Some(outbox.now);
-                entry.ends_request =
-                    Some(id) == transfers.last() && outbox.now < entry.submitted_at + MERGE_AGE;
                 entry.resubmission_count += 1;
                 outbox.counters.resubmitted_transfer_count += 1;
             }

@@ -380,6 +380,10 @@ impl Failover {
                         self.leave_slow_route(faster);
                     }
                 }
+                // A move probably follows, and other validators may have finalized the older requests.
+                if self.selector.endpoints.states[endpoint].is_isolated {
+                    self.backlog.mark_request_end(now, &unresolved);
+                }
                 self.backlog.schedule_retry(now, unresolved);
                 if let Some(submitted_at) = self.backlog.find_submission_time(&declined) {
                     let ranking = &self.selector.endpoints.ranking;

@@ -24,6 +24,10 @@ impl Selector {
         open_bytes: usize,
     ) -> Duration {
         let is_damped = !self.route.is_failed && now < self.resend_backoff.ends_at;
+        // An isolated validator gives no receipts, even for the transfers that it has sealed.
+        if kind == FailureKind::Impaired && self.endpoints.states[self.route.endpoint].is_isolated {
+            return Duration::ZERO;
+        }
         if self.route.is_failed || open_bytes < MIN_DEFERRED_BYTES {
             return REPEATED_PAUSE_RESEND_DELAY * is_damped.into();
         }
@@ -33,8 +37,7 @@ impl Selector {
                 return PAUSE_RESEND_DELAY;
             }
             FailureKind::Unresponsive => false,
-            FailureKind::Impaired => !self.endpoints.states[self.route.endpoint].is_isolated,
-            FailureKind::Lagging => true,
+            FailureKind::Impaired | FailureKind::Lagging => true,
             // One that is at the tip and finalizes nothing does not get the transfers into blocks.
             FailureKind::Stalled => {
                 self.endpoints.proved_slot >= self.get_leading_slot()
