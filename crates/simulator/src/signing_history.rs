@@ -41,6 +41,8 @@ struct SlotHistory {
     winners: BTreeMap<View, ValidatorIndex>,
     /// Coin views in which an honest validator released its share.
     revealed_views: BTreeSet<View>,
+    /// When an honest validator first sent a timeout of the view before each view. No view begins earlier.
+    min_begin_ms: BTreeMap<View, u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -381,10 +383,16 @@ impl SigningHistory {
         else {
             return Ok(());
         };
+        if let Message::Timeout(_) = message {
+            let history = self.slots.entry(slot).or_default();
+            history.min_begin_ms.entry(view.next()).or_insert(now_ms);
+        }
         let has_sender =
             |signatures: &SignatureSet| signatures.iter().any(|(signer, _)| signer == sender);
         let signature = match message {
-            Message::CoinShare { .. } if self.may_release_early(chain, sender, slot, now_ms) => {
+            Message::CoinShare { .. }
+                if self.may_release_early(chain, sender, (slot, view), now_ms) =>
+            {
                 None
             }
             Message::CoinShare { .. } => return self.check_coin_share(chain, sender, slot, view),
@@ -417,21 +425,27 @@ impl SigningHistory {
         Ok(())
     }
 
-    /// R6.4: returns whether an override exempts the coin shares of `sender` in `slot` from C3.
+    /// R6.4, G9: returns whether an override or the switch to version 4 exempts a coin share of `sender` from C3.
     fn may_release_early(
         &self,
         chain: &Chain,
         sender: ValidatorIndex,
-        slot: Slot,
+        (slot, view): (Slot, View),
         now_ms: u64,
     ) -> bool {
         const MIN_WAIT_MS: u64 = 10_000;
         let window = chain.get_committee(slot).get_parameters().window;
-        (self.signers[sender.to_usize()].floor_override).is_some_and(
-            |(halted_slot, override_ms)| {
-                slot <= halted_slot + window && override_ms + MIN_WAIT_MS <= now_ms
-            },
-        )
+        let follows_switch = (chain.get_state(chain.get_tip()).find_switch_slot())
+            .is_some_and(|first| (first.saturating_sub(1)..first + 2 * window).contains(&slot));
+        let has_waited = (self.slots.get(&slot))
+            .and_then(|history| history.min_begin_ms.get(&view))
+            .is_some_and(|begin_ms| begin_ms + MIN_WAIT_MS <= now_ms);
+        (follows_switch && has_waited)
+            || (self.signers[sender.to_usize()].floor_override).is_some_and(
+                |(halted_slot, override_ms)| {
+                    slot <= halted_slot + window && override_ms + MIN_WAIT_MS <= now_ms
+                },
+            )
     }
 
     /// C3: when the first honest share of a full view leaves, `q` proposers can have a lock certificate.
