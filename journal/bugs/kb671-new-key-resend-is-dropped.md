@@ -12,3 +12,4 @@
 - **Tests.** `a_retirement_keeps_exactly_the_bodies_that_were_submitted_with_the_new_key` (200 seeds of bundles, single transfers and restarts) and `a_retirement_verifies_no_signature_again`.
 - **Cost.** While a member has two keys, its origin verifies each new run a second time, in the API's threads.
 - **What remains.** Batches that are already in the pools when the key is retired are still verified again by the validators that select them. The credit bounds those.
+  `the_validity_of_a_pooled_batch_after_a_retirement_needs_no_verification` is its expected failure; [the user test](../release-user-test.md) has the attempt.

@@ -135,3 +135,76 @@ impl Committee {
         &self.regions
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use delmora_execution::MemoryLedger;
+    use delmora_types::dealer::deal_network;
+    use delmora_types::governance::{
+        Change, GovernanceRecord, Operation, build_retirement_message,
+    };
+    use delmora_types::{
+        Block, CertifiedBlock, CommitCertificate, GenesisVerifier, Manifest, MemberId, Parameters,
+        SecretKey, Signature, SignatureSet, TransferBody,
+    };
+
+    use super::*;
+
+    /// Executes a block with `record`, and returns the configuration that it schedules.
+    fn execute_record(ledger: &mut MemoryLedger, record: GovernanceRecord) -> Configuration {
+        let (state, batch) = (&ledger.state, record.to_batch());
+        let (slot, anchor) = (
+            state.get_link().slot.next(),
+            state.get_links()[0].chain_hash,
+        );
+        let (start_ms, digests) = (state.get_next_start_ms(), vec![batch.get_digest()]);
+        let manifest = Manifest::new(slot, ValidatorIndex(0), start_ms, anchor, digests).unwrap();
+        let certificate = CommitCertificate {
+            slot,
+            view: View(0),
+            block_hash: manifest.get_block_hash(),
+            signatures: SignatureSet::default(),
+        };
+        let block = Block::new(manifest, vec![batch]).unwrap();
+        ledger.append_block(CertifiedBlock { block, certificate });
+        ledger.state.get_governance().get_latest().clone()
+    }
+
+    /// KB480. The consensus thread calls `accepts_batch`, and only a verification tells the two batches apart.
+    #[test]
+    #[should_panic = "the consensus thread verifies signatures"]
+    fn the_validity_of_a_pooled_batch_after_a_retirement_needs_no_verification() {
+        let network = deal_network(1, Parameters::new(0), &[("eu", "first:1")], 1).unwrap();
+        let (genesis, member) = (&network.genesis, MemberId(0));
+        let (network_id, new_key) = (genesis.get_network_id(), SecretKey::from_seed([9; 32]));
+        let rotation = Operation::RotateMemberKey {
+            id: member,
+            public_key: new_key.get_public_key(),
+        };
+        let change = Change::new(genesis, 1, vec![rotation], u64::MAX);
+        let approvals = network.sign_message(&change.build_approval_message(&network_id), 1);
+        let signature = new_key.sign(&build_retirement_message(&network_id, member));
+        let mut ledger = MemoryLedger::new(genesis);
+        let [rotated, retired] = [
+            GovernanceRecord::Change { change, approvals },
+            GovernanceRecord::KeyRetirement { member, signature },
+        ]
+        .map(|record| execute_record(&mut ledger, record));
+        assert_eq!(retired.get_number(), 2);
+        let committee = Committee::new(&retired, &GenesisVerifier::new(genesis));
+        let body = TransferBody {
+            currency: "EUR".to_owned(),
+            ..TransferBody::default()
+        };
+        let [signed, forged] = [
+            body.sign(&network_id, &new_key),
+            body.with_signature(Signature([1; 64])),
+        ]
+        .map(|transfer| Batch::from_transfers(&[transfer.unwrap()]).unwrap());
+        assert!(committee.accepts_batch(&signed, &rotated));
+        assert!(
+            committee.accepts_batch(&forged, &rotated),
+            "the consensus thread verifies signatures"
+        );
+    }
+}
