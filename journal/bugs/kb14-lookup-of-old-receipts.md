@@ -49,3 +49,9 @@ The credit now grows by three fsyncs beyond 100 ms each, by at most 90%, which p
 
 Some seeds lose 10 s to a coin view at the start, so `the_credit_covers_the_latency_of_slow_disks` checks the mean of three: about 69% against 60% without the raise. Blocks of 100 kB gained only 3 points.
 With 1,400 ms nothing changes (35% and 37%): a slot then takes longer than the eight active ones last. Blocks over 2 MB get no raise. Real disks were not measured.
+
+## Deadlines that include the fsyncs
+
+The mean of three seeds was a weaker test, and hid a fault: seed 2 had fallen to 58%. Its first views failed, because no deadline included the disks; honest leaders then became suspects, and L5 followed.
+With [deadlines that include them](kb950-slow-fsyncs-on-one-disk.md), seeds 1 to 3 have 81, 76 and 80%, and the test has its seed 2 and its limit again. One more fsync in each deadline gave 75, 81 and 75%.
+The halt with fsyncs of 1,400 ms now clears, with a maximum of 62 s, and is no known miss any more.

@@ -10,6 +10,7 @@ Found by measurements of release 0.5.0 on 100 machines. Partly fixed.
 - **Failed.** Four blocks gained nothing in the simulator, whose credit is renewed too fast to be the limit: 3,896 ms against 3,848.
 - **What remains.** The eight slots that were open during the halt took 2.5 s, because their first views had timed out, and 13% of the block bytes were repeats. `fallback-storm` and `laggards` were not measured again on processes.
 - **Test.** `the_credit_of_large_blocks_rises_behind_the_schedule_and_falls_in_an_overload`.
+- **Expected failure.** `the_backlog_of_a_halt_with_large_blocks_clears_within_its_target`: 4,995 ms against 2,452 with seven simulated validators.
 - **Cost.** One more block in flight while behind, as with full blocks.
 
 ## A region's return (KB537)

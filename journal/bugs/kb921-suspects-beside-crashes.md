@@ -1,10 +1,18 @@
 # KB921: a short delay beside crashes causes coin views for minutes
 
-Found by a model tester on real processes, also with release 0.5.0. Open.
+Found by a model tester on real processes, also with release 0.5.0. Fixed.
 
 - **Symptom.** Two of seven validators are down, and two others are slow for 4 s. The p99 then returns to between 3 and 8 s again and again. It had not ended after two minutes. No transfer is lost.
-  It also arose without any delay, in one of five runs of `peak-region-outage --validators 7` on each of two builds, and its counters appear in the simulator on slow disks.
-- **Cause, from the counters and the code.** The delayed leaders become suspects (L6), and stay so for 2,400 slots, since nobody waits for their views. Unreachable leaders are skipped too, which leaves `f + 1` proposers.
-  Once `n + 1` blocks lack one of those, L5 times out all leader views of the imminent slots.
-- **Not tried yet.** Limit the suspects and the unreachable leaders to `f` together, or stop skipping suspects before L5 applies. Skipped flooding origins (L4) should count in the same limit. It was found too late to check a change against the attack scenarios.
-- **Test.** `a_short_delay_beside_f_crashes_causes_no_later_coin_views`, an expected failure. All four of its seeds have 413 to 909 such timeouts from 20 to 60 s after the delay.
+- **Cause.** Three lists each removed up to `f` leaders: the unreachable ones (L4), the suspects (L6) and the schedule's failed ones (S6). L5 needs `f + 1` proposers in `n` blocks, and its coin views then put further live leaders on the schedule's list.
+- **Fix.** Suspects and unreachable validators are at most `f` together. The schedule's list is part of the chain hash and cannot change, so exactly `f + 1` proposers can remain. L5 therefore allows `4n` blocks while only skipped leaders, at most `f`, have lost views.
+
+| Timeouts of L5 from 20 to 60 s after the delay | Seeds 1 to 12 |
+|---|---|
+| Only the longer limit of L5 | 251 to 932 in each |
+| Only the limit on suspects | 224 in seed 11, and otherwise 0 |
+| Both | 0 |
+
+- **Not chosen.** Subtracting the unreachable validators from L5's `f`: whoever controls the delays makes honest validators unreachable, and could then censor for ever.
+- **Tests.** `a_short_delay_beside_f_crashes_causes_no_later_coin_views`, `f_failed_leaders_beside_f_crashes_cause_no_later_coin_views` and `suspects_and_unreachable_validators_are_at_most_f_together`.
+- **Cost.** While honest validators are down, as many faulty leaders cost a deadline again. Byzantine leaders that control the delays (KB27) can censor for up to `4n` slots instead of `n`, but only until the schedule gives a view to an honest leader that is neither unreachable nor a suspect. That attack was not run.
+- **Not covered.** Slow and flooding leaders (L4) are skipped beside that limit. Those skips end with their cause.

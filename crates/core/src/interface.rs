@@ -265,6 +265,8 @@ pub struct Report {
     pub awaited_configuration: Option<u64>,
     /// The configurations in force so far whose proofs cannot be served (G6).
     pub missing_proof_count: u64,
+    /// This validator is in the current set, and the key generation gave it no valid coin share (G4).
+    pub is_coin_share_missing: bool,
     /// A configuration whose valid proof a peer serves, although the finalized chain contradicts it (G6).
     pub contradicted_configuration: Option<u64>,
     /// The current configuration, if `f + 1` of its validators report that they passed its first slot

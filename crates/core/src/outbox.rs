@@ -164,8 +164,13 @@ impl Outbox {
     }
 
     /// Returns when the oldest fsync request that has not completed was made.
-    pub fn get_oldest_request_ms(&self) -> Option<u64> {
+    fn get_oldest_request_ms(&self) -> Option<u64> {
         self.pending_syncs.front().map(|sync| sync.requested_ms)
+    }
+
+    /// Returns the age of that request, or 0 if there is none.
+    pub fn get_pending_sync_ms(&self, now_ms: u64) -> u64 {
+        (self.get_oldest_request_ms()).map_or(0, |requested_ms| now_ms - requested_ms)
     }
 
     /// Requests an fsync for the withheld actions. `watermark` becomes public with them.

@@ -4,17 +4,41 @@ use std::collections::BTreeSet;
 
 use delmora_types::{Configuration, ValidatorIndex};
 
+/// The block limit is this many times as high while only skipped leaders lose their views. With `f` of
+/// those and `f` failed ones (S6), the count needs a block of every remaining validator.
+const SKIPPED_LEADERS_FACTOR: usize = 4;
+
 /// Covers the blocks since the last time that `f + 1` proposers had been seen.
 #[derive(Default)]
 pub(crate) struct ChainQuality {
     proposers: BTreeSet<ValidatorIndex>,
     block_count: usize,
+    /// The leaders that lost a view while they were not in `proposers`, and that this validator skips (L4, L6).
+    skipped_leaders: BTreeSet<ValidatorIndex>,
+    /// Another leader lost a view while it was not in `proposers`.
+    has_failed_leader: bool,
 }
 
 impl ChainQuality {
-    pub fn record_block(&mut self, configuration: &Configuration, proposer: ValidatorIndex) {
+    /// Records a block of `proposer`. `preceding_leaders` led the views before the one that decided it.
+    pub fn record_block(
+        &mut self,
+        configuration: &Configuration,
+        proposer: ValidatorIndex,
+        preceding_leaders: &[ValidatorIndex],
+        is_skipped: impl Fn(ValidatorIndex) -> bool,
+    ) {
         self.proposers.insert(proposer);
         self.block_count += 1;
+        for &leader in preceding_leaders {
+            if self.proposers.contains(&leader) {
+                continue;
+            }
+            match is_skipped(leader) {
+                true => _ = self.skipped_leaders.insert(leader),
+                false => self.has_failed_leader = true,
+            }
+        }
         if self.proposers.len() > configuration.get_max_faults() {
             *self = Self::default();
         }
@@ -23,6 +47,13 @@ impl ChainQuality {
     /// Returns whether Byzantine leaders may be winning every slot, and leaving transfers out.
     /// Any `f + 1` consecutive slots have distinct leaders (S6), so `n` blocks leave `2f` for failed views.
     pub fn is_censorship_possible(&self, configuration: &Configuration) -> bool {
-        self.block_count > configuration.get_validator_count()
+        let is_explained = !self.has_failed_leader
+            && (1..=configuration.get_max_faults()).contains(&self.skipped_leaders.len());
+        let factor = if is_explained {
+            SKIPPED_LEADERS_FACTOR
+        } else {
+            1
+        };
+        self.block_count > factor * configuration.get_validator_count()
     }
 }

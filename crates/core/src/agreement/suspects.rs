@@ -43,7 +43,8 @@ struct Failures {
 #[derive(Default)]
 pub(crate) struct Suspects {
     failures: BTreeMap<ValidatorIndex, Failures>,
-    /// The `f` leaders with the highest scores, and among equals those that failed last.
+    /// The leaders with the highest scores, and among equals those that failed last. Together with the
+    /// unreachable validators they are at most `f`.
     leaders: Vec<ValidatorIndex>,
     /// Of the slots that are certified and not delivered.
     failed_leaders: BTreeMap<Slot, Vec<ValidatorIndex>>,
@@ -81,6 +82,7 @@ impl Suspects {
         certified: &CertifiedBlock,
         leader_count: usize,
         max_faults: usize,
+        unreachable: &[ValidatorIndex],
         is_recovering: impl Fn(ValidatorIndex) -> bool,
     ) {
         let CertifiedBlock { block, certificate } = certified;
@@ -103,7 +105,7 @@ impl Suspects {
             byte_count: block.get_byte_size(),
         };
         self.record_size(header.slot, size, is_recovering);
-        self.select_suspects(header.slot, max_faults);
+        self.select_suspects(header.slot, max_faults, unreachable);
     }
 
     /// Validators wait for different times, so their lists can differ. If a suspect's view succeeds, most
@@ -175,7 +177,9 @@ impl Suspects {
         }
     }
 
-    fn select_suspects(&mut self, slot: Slot, max_faults: usize) {
+    /// The `unreachable` validators are skipped too. With over `f` in all, the failed leaders of the
+    /// schedule (S6) could leave fewer proposers than L5 requires.
+    fn select_suspects(&mut self, slot: Slot, max_faults: usize, unreachable: &[ValidatorIndex]) {
         let mut ranked = Vec::new();
         for (leader, failures) in &mut self.failures {
             if failures.score > 0 && failures.last_slot + FailedLeaders::RETENTION_SLOTS > slot {
@@ -185,6 +189,13 @@ impl Suspects {
             }
         }
         ranked.sort_by_key(|(_, failures)| Reverse((failures.score, failures.last_slot)));
+        let mut spare_count = max_faults.saturating_sub(unreachable.len());
+        ranked.retain(|(leader, _)| {
+            let is_counted = !unreachable.contains(leader);
+            let is_kept = !is_counted || spare_count > 0;
+            spare_count = spare_count.saturating_sub(is_counted.into());
+            is_kept
+        });
         self.leaders.clear();
         for (leader, failures) in ranked.into_iter().take(max_faults) {
             failures.ignored_through = slot + EARLY_TIMEOUT_SLOTS;
@@ -244,7 +255,7 @@ mod tests {
     fn fail_views(suspects: &mut Suspects, slot: u64, delay_ms: u64, leaders: &[u16]) -> Vec<u16> {
         let leaders = Vec::from_iter(leaders.iter().copied().map(ValidatorIndex));
         suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &leaders, |_| false);
-        suspects.select_suspects(Slot(slot), 2);
+        suspects.select_suspects(Slot(slot), 2, &[]);
         Vec::from_iter((0..7).filter(|index| suspects.contains(ValidatorIndex(*index))))
     }
 
@@ -267,7 +278,7 @@ mod tests {
             assert_eq!(fail_views(suspects, slot, 0, &[0]), [1, 2]);
         }
         assert_eq!(fail_views(suspects, 9, 0, &[0]), [0, 1]);
-        suspects.select_suspects(Slot(9) + FailedLeaders::RETENTION_SLOTS, 2);
+        suspects.select_suspects(Slot(9) + FailedLeaders::RETENTION_SLOTS, 2, &[]);
         assert_eq!(suspects.leaders, []);
     }
 
@@ -315,8 +326,28 @@ mod tests {
         let leader = ValidatorIndex(0);
         for (slot, is_suspect) in [(1, false), (2, false), (2_401, false), (2_420, true)] {
             suspects.record_failed_views(Slot(slot), 0, &[leader], |_| true);
-            suspects.select_suspects(Slot(slot), 2);
+            suspects.select_suspects(Slot(slot), 2, &[]);
             assert_eq!(suspects.contains(leader), is_suspect, "slot {slot}");
+        }
+    }
+
+    /// KB921.
+    #[test]
+    fn suspects_and_unreachable_validators_are_at_most_f_together() {
+        let suspects = &mut Suspects::default();
+        fail_views(suspects, 1, 0, &[0]);
+        fail_views(suspects, 2, 0, &[1]);
+        for (unreachable, expected) in [
+            (&[5][..], &[1][..]),
+            (&[5, 6], &[]),
+            (&[0], &[1, 0]),
+            (&[0, 5], &[0]),
+            (&[], &[1, 0]),
+        ] {
+            let unreachable = Vec::from_iter(unreachable.iter().copied().map(ValidatorIndex));
+            suspects.select_suspects(Slot(3), 2, &unreachable);
+            let indexes = Vec::from_iter(suspects.leaders.iter().map(|leader| leader.0));
+            assert_eq!(indexes, expected, "unreachable: {unreachable:?}");
         }
     }
 

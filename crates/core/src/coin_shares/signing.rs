@@ -27,6 +27,14 @@ impl CoinShares {
         shares
     }
 
+    /// Returns whether this validator has no share of the current set's generated key, although it is in that set.
+    pub fn is_share_missing(&self, context: &Context) -> bool {
+        let committee = &context.committee;
+        committee.has_validator(context.own_index)
+            && committee.get_coin_public_key() != context.genesis.get_coin_public_key()
+            && self.find_share(committee).is_some_and(Option::is_none)
+    }
+
     pub fn sign_share(
         &self,
         context: &Context,

@@ -44,6 +44,8 @@ struct Sealed {
     /// The monotonic time from which a block should hold it, or `None` if it is to be sent again.
     sent_ms: Option<u64>,
     resend_count: u32,
+    /// The resends that a link reset caused.
+    reset_count: u32,
     /// The pool refused it when it was sealed, because a recent batch had the same digest.
     is_digest_retired: bool,
 }

@@ -13,12 +13,15 @@ pub(super) struct DiskMonitor {
     contradicted_since_ms: Option<u64>,
     /// The typical duration times `SMOOTHING_DIVISOR`.
     smoothed_sum_ms: u64,
+    /// The longest recent duration, which decays with each fsync.
+    peak_ms: u64,
 }
 
 impl DiskMonitor {
     /// An fsync is slow from `threshold_ms` on.
     pub fn record_sync(&mut self, requested_ms: u64, duration_ms: u64, threshold_ms: u64) {
         self.smoothed_sum_ms = self.smoothed_sum_ms - self.get_typical_ms() + duration_ms;
+        self.peak_ms = duration_ms.max(self.peak_ms - self.peak_ms.div_ceil(SMOOTHING_DIVISOR));
         if (duration_ms >= threshold_ms) == self.is_slow {
             self.contradicted_since_ms = None;
         } else if *self.contradicted_since_ms.get_or_insert(requested_ms) + DISK_SETTLING_MS
@@ -30,6 +33,10 @@ impl DiskMonitor {
 
     pub fn get_typical_ms(&self) -> u64 {
         self.smoothed_sum_ms / SMOOTHING_DIVISOR
+    }
+
+    pub fn get_peak_ms(&self) -> u64 {
+        self.peak_ms
     }
 
     pub fn is_slow(&self) -> bool {

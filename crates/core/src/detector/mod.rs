@@ -75,6 +75,13 @@ impl FailureDetector {
         (self.heartbeats.get_fastest_sync_ms().unwrap_or(0)).min(self.disk.get_typical_ms())
     }
 
+    /// D6: returns [`timing::Timing::sync_delay_ms`]. The pending fsync shows a stall before any view has failed.
+    /// No peer's report is needed: this validator's own timeout would wait for its disk too.
+    pub fn get_sync_delay_ms(&self, context: &Context, outbox: &Outbox) -> u64 {
+        let pending_ms = outbox.get_pending_sync_ms(context.now.monotonic_ms);
+        timing::get_sync_delay_ms(self.disk.get_peak_ms().max(pending_ms))
+    }
+
     pub fn record_sync(&mut self, context: &Context, requested_ms: u64) {
         let duration_ms = context.now.monotonic_ms - requested_ms;
         (self.disk).record_sync(requested_ms, duration_ms, self.get_slow_sync_ms(context));
@@ -105,8 +112,7 @@ impl FailureDetector {
 
     /// L8. An fsync that does not complete counts too.
     pub fn is_disk_slow(&self, context: &Context, outbox: &Outbox) -> bool {
-        let pending_ms = (outbox.get_oldest_request_ms())
-            .map_or(0, |requested_ms| context.now.monotonic_ms - requested_ms);
+        let pending_ms = outbox.get_pending_sync_ms(context.now.monotonic_ms);
         self.disk.is_slow()
             || (pending_ms.checked_sub(timing::DISK_SETTLING_MS))
                 .is_some_and(|excess_ms| excess_ms >= self.get_slow_sync_ms(context))

@@ -17,7 +17,17 @@ fn build_record_offer(
     target: Slot,
     number: u64,
 ) -> BatchOffer {
-    let mut record = vec![0xff; RECORD_BYTES];
+    build_sized_offer(origin, route, target, number, RECORD_BYTES)
+}
+
+fn build_sized_offer(
+    origin: ValidatorIndex,
+    route: Route,
+    target: Slot,
+    number: u64,
+    record_bytes: usize,
+) -> BatchOffer {
+    let mut record = vec![0xff; record_bytes];
     record[8..16].copy_from_slice(&number.to_be_bytes());
     let (batch, network_id) = (
         Batch::from_record(&record),
@@ -108,4 +118,24 @@ fn a_finalized_record_is_accepted_again_only_for_a_later_target() {
     let resealed = build_record_offer(origin, Route::Final, SLOT.next(), 0);
     voter.deliver_message(origin, Message::BatchOffer(resealed));
     assert_eq!(voter.replica.get_event_count(Event::BatchRefused), 1);
+}
+
+/// KB1000. The bytes of the credit would admit 64,000 of these offers.
+#[test]
+fn a_pool_limits_the_small_offers_of_each_origin_until_a_block_takes_one() {
+    let mut voter = Harness::start_voter();
+    let [flooder, other, _] = voter.quorum.0;
+    let build_offer = |origin, number| build_sized_offer(origin, Route::Final, SLOT, number, 44);
+    let deliver_offers = |voter: &mut Harness, origin, numbers: std::ops::Range<u64>| {
+        let earlier_count = voter.replica.get_event_count(Event::BatchRefusedForCredit);
+        for number in numbers {
+            voter.deliver_message(origin, Message::BatchOffer(build_offer(origin, number)));
+        }
+        voter.replica.get_event_count(Event::BatchRefusedForCredit) - earlier_count
+    };
+    assert_eq!(deliver_offers(&mut voter, flooder, 0..1_000), 1_000 - 768);
+    assert_eq!(voter.replica.get_footprint().pool_entry_count, 768);
+    assert_eq!(deliver_offers(&mut voter, other, 1_000..1_010), 0);
+    finalize_batch(&mut voter, &build_offer(flooder, 0).batch);
+    assert_eq!(deliver_offers(&mut voter, flooder, 2_000..2_010), 9);
 }

@@ -117,6 +117,9 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
                 report.missing_proof_count
             )
         }),
+        (report.is_coin_share_missing).then(|| {
+            "no coin share: this validator missed the review of a faulty dealing; it gets a share at the next change of the set".to_owned()
+        }),
         report.contradicted_configuration.map(|number| {
             format!("a peer proves configuration {number} of another chain; compare the validators with `delmora verify`")
         }),

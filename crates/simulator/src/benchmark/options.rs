@@ -32,6 +32,8 @@ pub enum Benchmark {
     GrayFailure,
     /// Every fifth validator's fsyncs take 200 ms longer.
     SlowDisks,
+    /// Every validator's fsyncs take 1,200 ms longer for the outage.
+    DiskStall,
     /// us-east freezes, and us-west is cut off for the outage.
     FallbackStorm,
     /// `f + 1` validators are cut off for the outage.

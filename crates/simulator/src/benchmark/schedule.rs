@@ -22,6 +22,8 @@ const SLOWDOWN_COUNT: usize = 3;
 const SLOWDOWN_GAP_MS: u64 = 2_000;
 /// The foreground core does the work of two threads, each of which the testbed limits to a fifth of a core.
 const SLOWDOWN_FACTOR: u64 = 3;
+/// A real validator waits for about three fsyncs, so this matches a `sync_delay_ms` of 400 in the testbed.
+const DISK_STALL_DELAY_MS: u64 = 1_200;
 const SATURATION_FACTORS: [u64; 4] = [1, 2, 4, 10];
 
 /// A fault that ends.
@@ -183,6 +185,13 @@ impl Schedule {
             returning,
             outages: match options.benchmark {
                 Benchmark::PeakUneven => list_slowdowns(options, scenario, onset_ms),
+                Benchmark::DiskStall => vec![Outage {
+                    interval_ms: onset_ms..onset_ms + options.outage_s * 1_000,
+                    fault: Fault::SlowDisk {
+                        validators: scenario.get_validators(),
+                        delay_ms: DISK_STALL_DELAY_MS,
+                    },
+                }],
                 _ => list_outages(options, returning, others, onset_ms),
             },
             surges: (0..).zip(surge_rates).map(create_surge).collect(),

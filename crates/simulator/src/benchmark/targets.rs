@@ -74,6 +74,7 @@ pub(super) fn list_limits(options: &BenchmarkOptions, schedule: &Schedule) -> Ve
         Benchmark::MaxFaults => &[(P99Ms, 850.0), (MaxLatencyMs, 1_300.0)],
         Benchmark::GrayFailure => &[(MaxLatencyMs, 1_500.0)],
         Benchmark::SlowDisks => &[(WorstBankP99Ms, 700.0)],
+        Benchmark::DiskStall => &[(CoinSlotCount, 0.0), (PeakMessageRatio, 3.0)],
         Benchmark::FallbackStorm => &[
             (FirstBlockMs, 1_500.0),
             (BacklogClearedMs, 5_000.0),

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use clap::Parser;
+use delmora_core::Event;
 use delmora_simulator::{
-    BenchmarkOptions, Crash, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict,
-    run_benchmark,
+    BenchmarkOptions, Crash, Fault, LinkEffect, MessageClass, Scenario, Selector, Simulation,
+    ValidatorSet, Verdict, run_benchmark,
 };
 use delmora_types::Slot;
 
-use crate::support::{Steps, start_network};
+use crate::support::{Steps, drop_selected, start_network};
 
 const VALIDATOR_COUNT: usize = 13;
 const MAX_BLOCK_BYTES: usize = 20_000;
@@ -135,4 +136,16 @@ fn the_backlog_of_a_halt_clears_on_slow_disks_after_the_load() -> Verdict {
 #[test]
 fn the_backlog_of_saturated_cpus_clears_after_the_load() -> Verdict {
     check_backlog_clears("healthy --duration-s 10 --validators 4 --rate 6000 --cpu-cost-factor 200")
+}
+
+/// KB1000. Statuses still flow, so each origin seals a small batch in every slot interval.
+#[test]
+fn an_honest_origin_stays_within_the_limit_on_small_offers_in_a_long_stall() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 3_000)?;
+    let all = simulation.get_all();
+    let votes = Selector::new(&[MessageClass::PrepareVote]);
+    simulation.run_with_fault(drop_selected(all, all, votes), 600_000)?;
+    assert!(simulation.get_event_count(Event::BatchSealed) >= 4 * 256);
+    assert_eq!(simulation.get_event_count(Event::BatchRefusedForCredit), 0);
+    simulation.require_full_recovery()
 }

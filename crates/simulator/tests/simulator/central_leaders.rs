@@ -69,6 +69,7 @@ fn censorship_by_central_leaders_ends_after_f_slots() -> Verdict {
     let attack = measure_attack("--misbehaviors censor --late-attack")?;
     let baseline = measure_attack("--misbehaviors censor --even-leaders")?;
     assert_eq!(attack.summary.events["reported_omission"].count, 1);
+    assert!(attack.summary.get_event_count(Event::TimedOutBySuspension) > 0);
     assert!(attack.overall.max_ms <= 7 * 250 + 600, "{attack}");
     assert!(
         attack.settled.max_ms <= baseline.settled.max_ms + 250,

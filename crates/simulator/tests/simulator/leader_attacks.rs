@@ -237,10 +237,16 @@ fn count_chain_quality_timeouts(seed: u64) -> Verdict<u64> {
     Ok(simulation.get_event_count(Event::TimedOutByChainQuality) - earlier_count)
 }
 
-/// KB921. The delayed leaders stay suspects, so too few validators propose.
+/// KB921. If the delayed leaders stayed suspects, too few validators would propose.
 #[test]
-#[should_panic = "L5 still applies"]
 fn a_short_delay_beside_f_crashes_causes_no_later_coin_views() {
     let counts = [1, 2, 3, 4].map(|seed| count_chain_quality_timeouts(seed).unwrap());
     assert_eq!(counts, [0; 4], "L5 still applies 20 s after the delay");
+}
+
+/// KB921. The schedule passes over the delayed leaders too (S6), so L5 needs a block of every other live validator.
+#[test]
+fn f_failed_leaders_beside_f_crashes_cause_no_later_coin_views() {
+    let counts = Vec::from_iter((5..=12).map(|seed| count_chain_quality_timeouts(seed).unwrap()));
+    assert_eq!(counts, [0; 8], "L5 still applies 20 s after the delay");
 }

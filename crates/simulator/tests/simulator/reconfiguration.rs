@@ -3,7 +3,7 @@
 use delmora_core::Event;
 use delmora_simulator::{
     Crash, DiskLoss, Fault, LinkEffect, MessageClass, Misbehavior, PlannedChange, RetiredBehavior,
-    Scenario, SeedOptions, Selector, Simulation, Verdict, run_campaign,
+    Scenario, SeedOptions, Selector, Simulation, ValidatorSet, Verdict, run_campaign,
 };
 use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Hash, MemberId, Slot, ValidatorIndex};
@@ -667,4 +667,34 @@ fn proposed_reviews_do_not_schedule_a_set_that_has_stopped() {
         (0..4).into(),
         "KB860: proposed reviews scheduled a set that has stopped"
     );
+}
+
+/// KB1003. Validators 0 and 1 are down while a Byzantine dealer swaps their shares. Only coin views decide.
+#[test]
+fn validators_that_missed_the_review_of_a_bad_share_report_that_and_the_chain_advances() -> Verdict
+{
+    let (absent, mut reported_count) = (ValidatorSet::from(0..2), 0);
+    for dealer in [2, 5, 6, 9].map(ValidatorIndex) {
+        let mut scenario = configure_validators(Scenario::new(1, 10), |config| {
+            config.max_leader_timeout_ms = 0
+        });
+        scenario.misbehaviors = vec![(dealer, Misbehavior::EchoDelayer)];
+        let change = PlannedChange::ReplaceValidators {
+            added_count: 1,
+            removed_count: 0,
+        };
+        let mut simulation = start_with_changes(scenario, 1, &[change])?;
+        let crash = simulation.start_fault(Fault::Crash(absent, Crash::Kill))?;
+        simulation.require_planned_changes()?;
+        simulation.end_fault(crash)?;
+        simulation.wait_for_signing(absent, 60_000)?;
+        for validator in simulation.get_all().iter() {
+            let is_missing = (simulation.get_report(validator).unwrap()).is_coin_share_missing;
+            assert!(!is_missing || absent.contains(validator), "{validator:?}");
+            reported_count += usize::from(is_missing);
+        }
+        simulation.require_full_recovery()?;
+    }
+    assert!(reported_count > 0, "no validator reports a missing share");
+    Ok(())
 }

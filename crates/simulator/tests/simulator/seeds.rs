@@ -21,7 +21,9 @@ fn random_seeds_hold_every_invariant_and_reach_every_branch() {
     // A reply budget holds 1 MiB, more than these small blocks can use up.
     // L5 needs a rare network, which `regressions.rs` replays.
     // False history needs a Byzantine peer next to a validator with a gap, as in `state_sync.rs`.
+    // A suspension needs a ranking of regions and then censorship, as in `central_leaders.rs`.
     let directed_events = [
+        Event::TimedOutBySuspension,
         Event::SyncReplyRejected,
         Event::RequestRefused,
         Event::TimedOutByChainQuality,

@@ -26,8 +26,8 @@ impl Pool {
             for offer in
                 (self.entries.get_mut(digest).into_iter()).flat_map(|entry| &mut entry.offers)
             {
-                self.accounts[offer.envelope.origin].pooled_bytes -=
-                    mem::take(&mut offer.charge_bytes);
+                self.accounts[offer.envelope.origin]
+                    .release_charge(mem::take(&mut offer.charge_bytes));
             }
         }
     }
@@ -101,7 +101,7 @@ impl Pool {
         }
         for offer in mem::take(&mut entry.offers) {
             let account = &mut self.accounts[offer.envelope.origin];
-            account.pooled_bytes -= offer.charge_bytes;
+            account.release_charge(offer.charge_bytes);
             account.surplus_bytes += batch.get_byte_size();
             self.accounts
                 .record_bytes(offer.envelope.origin, applied_bytes, wasted_bytes);
@@ -165,7 +165,7 @@ impl Pool {
                 offer.expires = offer.expires.min(slot + PENALIZED_LIFETIME_SLOTS);
             } else {
                 offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
-                self.accounts[origin].pooled_bytes -= mem::take(&mut offer.charge_bytes);
+                self.accounts[origin].release_charge(mem::take(&mut offer.charge_bytes));
             }
         }
     }
