@@ -28,6 +28,8 @@ use crate::statuses::{build_settlement, describe_limit_exceeded, report_pending}
 
 const HOUR_MS: u64 = 3_600_000;
 const DATES: [Date; 2] = [date(2026, 1, 6), date(2026, 1, 5)];
+/// It stands for `PDNG`.
+const OPEN_CODE: ReasonCode = ReasonCode::Narrative;
 const GATEWAY_COUNT: usize = 3;
 const SEED_COUNT: u64 = 3_000;
 const MAX_EVENT_COUNT: usize = 1_000_000;
@@ -52,6 +54,8 @@ struct Payment {
     amount_minor: u64,
     original_amount_minor: u64,
     is_over_cap: bool,
+    /// The number in its `PmtTpInf`, which no claim covers.
+    service_level: Option<usize>,
 }
 
 fn wrap_text(name: &str, text: Option<String>) -> String {
@@ -95,6 +99,11 @@ impl Payment {
                     "<PmtId><EndToEndId>NOTPROVIDED</EndToEndId>".into(),
                     wrap_text("TxId", self.has_transaction_id.then_some(reference)),
                     wrap_text("UETR", uetr) + "</PmtId>",
+                    wrap_text(
+                        "PmtTpInf",
+                        (self.service_level)
+                            .map(|level| format!("<SvcLvl><Prtry>{level}</Prtry></SvcLvl>")),
+                    ),
                     write_amount("IntrBkSttlmAmt", self.amount_minor),
                     format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr><Dbtr/>"),
                     write_agent("DbtrAgt", 0) + &write_agent("CdtrAgt", 1) + "<Cdtr/>",
@@ -149,6 +158,7 @@ fn generate_payments(generator: &mut StdRng) -> Vec<Payment> {
             },
             original_amount_minor,
             is_over_cap: false,
+            service_level: None,
         }
     }))
 }
@@ -218,6 +228,8 @@ struct Model {
     waiting: Vec<(usize, Requests)>,
     /// The payment of each marker that a gateway has open.
     open_claims: HashMap<(usize, Id), Id>,
+    /// The most predecessors that one round has looked up.
+    max_predecessor_count: usize,
     /// The id that decides each transaction, and the reason if it submitted a cancellation.
     decisions: BTreeMap<FormIndex, (Id, Option<Reason>)>,
 }
@@ -257,6 +269,7 @@ impl Model {
             events: Vec::new(),
             waiting: Vec::new(),
             open_claims: HashMap::new(),
+            max_predecessor_count: 0,
             decisions: BTreeMap::new(),
         }
     }
@@ -406,7 +419,10 @@ impl Model {
                 }
                 (paid_id, None)
             }
-            Decision::Uncompared(status) => panic!("{status:?}"),
+            Decision::Uncompared(status) => {
+                assert!(self.ledger.contains_key(&id), "{status:?} for an unused id");
+                (id, Some(Reason::new(OPEN_CODE, "it may be a resend")))
+            }
         };
         self.decisions.insert(form, (id, reason));
     }
@@ -442,6 +458,11 @@ impl Model {
                 marker.claimant.id
             })
         });
+        let predecessors = requests
+            .payment_lookups
+            .values()
+            .filter(|is_predecessor| **is_predecessor);
+        self.max_predecessor_count = self.max_predecessor_count.max(predecessors.count());
         request.is_only_waiting = request.open_markers.is_empty();
         request.lookups = Some(requests);
         self.events.push(Event::LookUp(number));
@@ -508,7 +529,7 @@ impl Model {
         );
         let status = match &comparison {
             Comparison::Equal => Status::Settled(build_settlement(&body, 1, self.start_ms)),
-            Comparison::Different => {
+            Comparison::Different { .. } => {
                 Status::Rejected(Reason::new(ReasonCode::Duplication, "other content"))
             }
             Comparison::Unknown(cause) => report_pending(cause),
@@ -650,6 +671,12 @@ impl Model {
     /// Returns the final status of a transaction: the payment that is paid, or a reason.
     fn get_status(&self, (id, reason): &(Id, Option<Reason>)) -> Result<usize, ReasonCode> {
         match self.ledger[id] {
+            _ if reason
+                .as_ref()
+                .is_some_and(|reason| reason.code == OPEN_CODE) =>
+            {
+                Err(OPEN_CODE)
+            }
             IdUse::Payment((number, index)) => Ok(self.requests[number].payments[index]),
             IdUse::Marker(paid) => self.get_status(&(paid.id, None)),
             IdUse::Expiry => Err(ReasonCode::InvalidDate),
@@ -696,6 +723,9 @@ impl Model {
         } = self.faults;
         let mut form_statuses = HashMap::new();
         for ((number, index), decision) in &self.decisions {
+            if self.get_status(decision) == Err(OPEN_CODE) && (has_crashes || has_cancellations) {
+                continue;
+            }
             let is_paid = self.get_status(decision).is_ok();
             let form = &self.requests[*number].forms[*index];
             assert_eq!(
@@ -740,10 +770,7 @@ fn run_seeds(faults: Faults) {
         let paid_counts = model.count_payments();
         model.replay_forms();
         model.run_events(0);
-        // A dated id has expired by then.
-        if !model.is_dated {
-            model.replay_forms_later();
-        }
+        model.replay_forms_later();
         assert_eq!(model.count_payments(), paid_counts, "a replay has paid");
     });
 }
@@ -760,6 +787,7 @@ fn build_recurring_payment(number: usize) -> Payment {
         amount_minor: number as u64,
         original_amount_minor: 0,
         is_over_cap: false,
+        service_level: None,
     }
 }
 
@@ -825,22 +853,27 @@ fn reused_references_pay_nothing_twice() {
 /// KB1064 and KB836. Payments share a `TxId`, which the first may have used as its id. Each of the others is paid
 /// under its UETR and then resent without it. The last comes only without a UETR.
 #[test]
-fn a_resend_is_confirmed_whatever_else_has_its_reference() {
+fn a_resend_is_never_rejected_whatever_else_has_its_reference() {
     check_seeds(Faults::default(), |model| {
         model.is_dated = false;
         model.payments = Vec::from_iter((1..=5).map(build_recurring_payment));
         model.payments[0].is_over_cap = model.generator.random();
-        if model.generator.random_bool(0.7) {
+        let is_id_used = model.generator.random_bool(0.7);
+        if is_id_used {
             let (form, is_cancellation) = (model.write_form(0, false), model.generator.random());
             _ = model.decide_form(0, &form, is_cancellation);
         }
         let mut resends = Vec::new();
         for payment in 1..=model.generator.random_range(1..4) {
-            for has_uetr in [true, false] {
-                let form = model.write_form(payment, has_uetr);
-                assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
-                resends.push((payment, form));
-            }
+            let [paid, resend] = [true, false].map(|has_uetr| model.write_form(payment, has_uetr));
+            assert_eq!(model.decide_form(payment, &paid, false), Ok(payment));
+            let expected = if is_id_used {
+                Err(OPEN_CODE)
+            } else {
+                Ok(payment)
+            };
+            assert_eq!(model.decide_form(payment, &resend, false), expected);
+            resends.push((payment, resend, expected));
         }
         let form = model.write_form(4, false);
         assert_ne!(
@@ -848,11 +881,57 @@ fn a_resend_is_confirmed_whatever_else_has_its_reference() {
             Ok(4),
             "other content is paid"
         );
-        for (payment, form) in resends {
+        for _ in 0..2 {
+            for (payment, form, expected) in &resends {
+                assert_eq!(model.decide_form(*payment, form, false), *expected);
+            }
+            model.start_ms += 100 * HOUR_MS;
+        }
+        assert!(model.count_payments().iter().all(|count| *count <= 1));
+    });
+}
+
+/// KB1077. A form without a UETR is rejected, by itself or for an earlier payment's use of its id. It is corrected by
+/// adding a UETR, at once or days later, and replayed at any age.
+#[test]
+fn a_rejected_reference_is_never_confirmed_after_its_correction() {
+    check_seeds(Faults::default(), |model| {
+        model.is_dated = false;
+        model.payments = Vec::from_iter((1..=2).map(build_recurring_payment));
+        let [earlier, rejected, corrected] = [(0, false), (1, false), (1, true)]
+            .map(|(payment, has_uetr)| model.write_form(payment, has_uetr));
+        let is_id_used: bool = model.generator.random();
+        if is_id_used {
+            let is_cancellation = model.generator.random();
+            _ = model.decide_form(0, &earlier, is_cancellation);
+        }
+        assert_ne!(model.decide_form(1, &rejected, !is_id_used), Ok(1));
+        model.start_ms += [0, 70 * HOUR_MS].choose(&mut model.generator).unwrap();
+        assert_eq!(model.decide_form(1, &corrected, false), Ok(1));
+        for _ in 0..6 {
+            assert_ne!(model.decide_form(1, &rejected, false), Ok(1));
+            model.start_ms += 15 * HOUR_MS;
+        }
+    });
+}
+
+/// KB1076. The payments differ only in their UETRs, and some in their service levels.
+#[test]
+fn any_of_many_similar_payments_may_lose_its_uetr() {
+    check_seeds(Faults::default(), |model| {
+        model.payments = Vec::from_iter((0..8).map(|uetr| Payment {
+            uetr,
+            service_level: Some(model.generator.random_range(0..6)),
+            ..build_recurring_payment(1)
+        }));
+        for payment in 0..8 {
+            let form = model.write_form(payment, true);
             assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
         }
-        model.replay_forms_later();
-        assert!(model.count_payments().iter().all(|count| *count <= 1));
+        let payment = model.generator.random_range(0..8);
+        let form = model.write_form(payment, false);
+        assert!(model.decide_form(payment, &form, false).is_ok());
+        assert_eq!(model.count_payments(), [1; 8]);
     });
 }
 
@@ -882,10 +961,9 @@ fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
     });
 }
 
-/// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.
-fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
+/// Returns a model with `return_count` returns of 1, all of one payment of `original_amount_minor`.
+fn build_return_model(return_count: usize, original_amount_minor: u64) -> Model {
     let mut model = Model::new(0, Faults::default());
-    let return_count = batches.iter().flatten().count();
     model.payments = Vec::from_iter((0..return_count).map(|reference| Payment {
         is_return: true,
         reference,
@@ -894,9 +972,32 @@ fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
         has_transaction_id: true,
         can_change_date: false,
         amount_minor: 1,
-        original_amount_minor: return_count as u64,
+        original_amount_minor,
         is_over_cap: false,
+        service_level: None,
     }));
+    model
+}
+
+/// KB1073. Each return read all earlier ones in every round.
+#[test]
+fn returns_beyond_their_limit_read_only_the_first_ones() {
+    let mut model = build_return_model(300, 4);
+    model.add_request(0, Vec::from_iter(0..300), false);
+    model.run_events(0);
+    model.check_outcomes();
+    assert_eq!(model.count_payments().iter().sum::<u64>(), 4);
+    assert!(
+        model.max_predecessor_count <= 32,
+        "{}",
+        model.max_predecessor_count
+    );
+}
+
+/// Returns the number of blocks in which one gateway pays `batches` of partial returns that arrive at once.
+fn count_blocks(batches: Vec<Vec<usize>>) -> usize {
+    let return_count = batches.iter().flatten().count();
+    let mut model = build_return_model(return_count, return_count as u64);
     for payments in batches {
         model.add_request(0, payments, false);
     }
