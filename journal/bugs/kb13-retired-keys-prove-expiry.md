@@ -64,3 +64,5 @@ The first version confirmed only a part's last proof. A model tester then hid th
 
 **Remains.** Fresh blocks, and slots before version 4. By reading, "fresh" is not limited to the set's last minute: retired keys can co-sign a true header, if the remaining validators' signatures complete their old quorum.
 A client that has never asked for configurations then accepts their outcome for it. The commands ask at their start.
+A fresh slot's proof also covers a statement's head and an account's totals, so it can hide older payments: the tester's script still gets an empty statement without `--to`, 25 s after the retirement.
+Requiring a quorum whenever a part starts at an old slot would close that. It was not built: most reads end with such a part, and would then depend on prompt quorum votes, also at observers and in an overload.
