@@ -94,19 +94,12 @@ impl Validator {
         if runtime_records.find_signing_record().is_none() {
             setup.config.witnessed_position = witnesses.wait_for_stored_position();
         }
-        let max_block_bytes = chain_state
-            .get_configuration()
-            .get_parameters()
-            .max_block_bytes;
         let limits = Limits {
             thread_count: get_api_thread_count(get_core_count(config.max_cores)),
             ..Limits::default()
         };
         let member_count = chain_state.get_statements().get_heads().len();
         let state_bytes = compute_state_bytes(member_count, chain_state.get_settlement().is_some());
-        let budgets = list_memory_budgets(&limits, &options, max_block_bytes, state_bytes);
-        let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
-        tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
         let (inbox, commands) = Inbox::new();
 
         let clock = Clock::new();
@@ -124,6 +117,11 @@ impl Validator {
             start_time,
             |_| {},
         )?;
+        // Peers serve the blocks of every configuration, so the limits on their messages never fall.
+        let max_block_bytes = replica.get_membership().get_max_block_bytes();
+        let budgets = list_memory_budgets(&limits, &options, max_block_bytes, state_bytes);
+        let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
+        tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
         let tip = ledger.get_reader().get_state().get_link();
         let state = Arc::new(SharedState::new(
             genesis.clone(),

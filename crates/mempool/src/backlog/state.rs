@@ -18,6 +18,15 @@ use crate::{Run, Selection};
 /// At most this many transfers of another origin's batch are looked up.
 const SAMPLE_COUNT: usize = 16;
 
+/// An offer is compared with this many runs of a member. Beyond them it uses the set of the member's bodies,
+/// which is built once for each block.
+const MAX_SCANNED_RUN_COUNT: usize = 1024;
+
+/// Returns `false` only if none of `runs` matches. It reads at most [`MAX_SCANNED_RUN_COUNT`] + 1.
+fn may_have_match<T>(runs: impl Iterator<Item = T>, is_match: impl Fn(T) -> bool) -> bool {
+    (runs.enumerate()).any(|(index, run)| index >= MAX_SCANNED_RUN_COUNT || is_match(run))
+}
+
 /// An own batch that no block has held.
 pub(super) struct Sealed {
     pub digest: Hash,
@@ -172,11 +181,8 @@ impl Backlog {
         let step = batch.get_transfer_count() / SAMPLE_COUNT + 1;
         for (member, indexes, ids) in batch.iter_member_ids() {
             let samples = (indexes.start.next_multiple_of(step)..indexes.end).step_by(step);
-            if samples.len() == 0
-                || !self
-                    .iter_unsealed(member)
-                    .any(|queued| queued.overlaps(ids))
-            {
+            let overlaps = |queued: &Queued| queued.overlaps(ids);
+            if samples.len() == 0 || !may_have_match(self.iter_unsealed(member), overlaps) {
                 continue;
             }
             if !self.unsealed_bodies.contains_key(&member) {
@@ -314,4 +320,19 @@ pub(super) fn select_invalid(
             .for_each(|position| invalid.insert(unknown_indexes[position]));
     }
     invalid
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// KB1103.
+    #[test]
+    fn an_offer_scans_a_bounded_part_of_a_queue() {
+        assert!(!may_have_match(0..MAX_SCANNED_RUN_COUNT, |_| false));
+        assert!(may_have_match(0..10, |index| index == 9));
+        let mut runs = 0..100_000;
+        assert!(may_have_match(&mut runs, |_| false));
+        assert_eq!(runs.start, MAX_SCANNED_RUN_COUNT + 1);
+    }
 }

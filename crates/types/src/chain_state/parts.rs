@@ -8,11 +8,14 @@ use super::ChainSnapshot;
 use crate::error::ensure;
 use crate::governance::Governance;
 use crate::settlement::TotalsColumn;
-use crate::{Genesis, Result, Slot, SlotCommitment};
+use crate::{Genesis, Result, Slot, SlotCommitment, codec};
 
 /// Consecutive columns of a snapshot's totals.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TotalsPart(Vec<TotalsColumn>);
+pub struct TotalsPart(
+    #[borsh(deserialize_with = "codec::read_short_vec::<{ TotalsPart::COLUMN_COUNT }, _, _>")]
+    Vec<TotalsColumn>,
+);
 
 impl TotalsPart {
     /// The columns of each part but the last.
@@ -98,5 +101,20 @@ impl PartialSnapshot {
     /// The snapshot with the parts so far.
     pub fn get_snapshot(&self) -> &ChainSnapshot {
         &self.snapshot
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// KB1102. An empty column takes 4 bytes in the encoding, and over 20 times that in memory.
+    #[test]
+    fn a_part_with_too_many_columns_is_not_decoded() {
+        for count in [TotalsPart::COLUMN_COUNT, TotalsPart::COLUMN_COUNT + 1] {
+            let part = TotalsPart(vec![TotalsColumn::from_zeros(0); count]);
+            let decoded = borsh::from_slice::<TotalsPart>(&borsh::to_vec(&part).unwrap());
+            assert_eq!(decoded.is_ok(), count == TotalsPart::COLUMN_COUNT);
+        }
     }
 }
