@@ -28,3 +28,5 @@ A change or record of 1 MB cost a validator 65 MB in the same way, outside its b
 **Remains.** A column's rows can take 12 times their bytes before the state is verified, within that limit, which reaches 100 MB at about 6,000 members.
 
 **Tests.** `a_body_stays_charged_until_it_is_dropped`, `a_slot_proof_has_a_small_limit` and `a_book_with_more_columns_than_a_state_has_cycles_is_not_decoded`.
+
+**Honest responses and the budget** (calculated). A lookup of 1,000 ids in as many slots takes about 10 MB at 100 validators, and one call has four of those open. A response beyond the budget fails alone, frees its bytes and is retried.

@@ -23,7 +23,7 @@ With an interval of 4 s for the last, 3 of the 1,500 waited over 10 s. But the s
 
 ## What remains
 
-The client spares a validator whose probes were slow for up to 6 s. A bank with over four endpoints, of which four are frozen, also waits for its probes' timeouts, which are four times the last probe's time: 16.7 s after probes of 4 s.
+The client spares a validator whose probes were slow for up to 6 s. A bank with over four endpoints, of which four are frozen, also waits for its probes' timeouts, which are four times the last probe's time: 16.7 s after probes of 4 s. `a_frozen_validator_is_left_within_three_seconds_after_slow_probes` is expected to fail.
 
 **Tests.** `a_frozen_validator_is_left_after_any_disturbances`, `a_bank_does_not_return_to_a_home_that_has_frozen_since_its_last_answer` and `frozen_standbys_do_not_displace_one_that_has_failed_later`.
 No seed needs the second row's fix once the others are in place. The scenario was not run again.

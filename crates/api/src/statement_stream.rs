@@ -327,13 +327,20 @@ impl StatementStream {
         body: &BodyWriter,
     ) -> Result<bool, ApiError> {
         let slot = page.last_slot;
-        let is_tip = slot == self.state.chain.get_finalized_slot();
+        let (finalized_slot, period) = (
+            self.state.chain.get_finalized_slot(),
+            self.state.reader.get_statement_period(),
+        );
+        let is_tip = slot == finalized_slot;
+        // In a halt the last slots can lack a quorum's proof, and a client then needs an earlier one.
+        let ends_last_period = slot.0.is_multiple_of(period) && slot + 2 * period > finalized_slot;
         self.unproved_bytes += count_page_bytes(&page.slots);
         self.encode_page(page, slot <= to).await?;
         if self.output.len() >= CHUNK_BYTES {
             self.flush_output(body).await?;
         }
         let is_proof_due = slot >= to
+            || ends_last_period
             || (self.unproved_bytes > 0 && is_tip)
             || self.unproved_bytes >= PROOF_INTERVAL_BYTES
             || self.proved_at.elapsed() >= PROOF_INTERVAL;

@@ -9,7 +9,7 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::GovernanceRecord;
 use delmora_types::settlement::{AgentAction, AgentRecord, Cycle};
 use delmora_types::size_limits::get_max_state_bytes;
-use delmora_types::{MemberId, Slot, ToSigningKey};
+use delmora_types::{MemberId, Slot, SlotProof, ToSigningKey};
 use futures_util::future::join_all;
 use http::StatusCode;
 use tokio::time::{Instant, sleep};
@@ -18,6 +18,7 @@ use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::old_receipts::confirm_old_proof;
+use crate::pool::Pool;
 use crate::signing::sign_record;
 use crate::{Client, Error};
 
@@ -26,6 +27,8 @@ use crate::{Client, Error};
 const RECORD_VALIDITY_MS: u64 = 60_000;
 /// How long a read of a closed cycle waits for a current state, which shows whether it is settled by now.
 const CURRENT_STATE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A crash leaves at most about this many slots without a quorum's votes. After a restart only anchors remain.
+const UNCONFIRMED_SLOT_COUNT: u64 = 4;
 const NO_AGENT_MESSAGE: &str = "this network has no settlement agent; `delmora configuration propose --settlement-agent` adds one";
 
 /// The result of [`Client::apply_agent_action`].
@@ -61,6 +64,34 @@ fn build_query(min_slot: Option<Slot>, cycle: Option<u64>) -> String {
     let min_slot = min_slot.unwrap_or_default();
     let selection = cycle.map_or(String::new(), |cycle| format!("&cycle={cycle}"));
     format!("min_slot={min_slot}{selection}")
+}
+
+/// Returns a state whose proof [`confirm_old_proof`] accepts. The last slots of a halt can lack a quorum's votes, so
+/// without `min_slot` it then asks for an earlier state. `request` gets the end of the query.
+async fn request_confirmed<T, F: Future<Output = Result<T, RequestError>>>(
+    (pool, endpoint): (&Pool, EndpointIndex),
+    min_slot: Option<Slot>,
+    request: impl Fn(String) -> F,
+    get_proof: fn(&T) -> &SlotProof,
+) -> Result<T, RequestError> {
+    let value = request(String::new()).await?;
+    let error = match confirm_old_proof(pool, endpoint, get_proof(&value)).await {
+        Err(error @ RequestError::Transport(_)) if min_slot.is_none() => error,
+        result => return result.map(|()| value),
+    };
+    let last_slot = get_proof(&value).header.slot;
+    for slot_count in [
+        UNCONFIRMED_SLOT_COUNT,
+        pool.verifier.get_genesis().get_parameters().window,
+    ] {
+        let query = format!("&max_slot={}", last_slot.saturating_sub(slot_count));
+        if let Ok(value) = request(query).await
+            && (confirm_old_proof(pool, endpoint, get_proof(&value)).await).is_ok()
+        {
+            return Ok(value);
+        }
+    }
+    Err(error)
 }
 
 /// Requires that a state of `slot` with `cycles` answers a request: it has the closed `cycle`, or else
@@ -138,7 +169,8 @@ impl Client {
             "/v1/members/{member}/account?{}",
             build_query(min_slot, cycle)
         );
-        let request_account = async |endpoint: EndpointIndex| {
+        let request_selection = &async |endpoint: EndpointIndex, query_end: String| {
+            let path = &format!("{path}{query_end}");
             let mut proof: AccountProof = pool.connections[endpoint].get_proof_json(path).await?;
             if proof.account.member != member {
                 return Err(RequestError::from_invalid(
@@ -152,8 +184,16 @@ impl Client {
                 .map_err(RequestError::from_invalid)?;
             let slot = proof.slot_proof.header.slot;
             check_selection((slot, &proof.account.cycles), (min_slot, cycle))?;
-            confirm_old_proof(pool, endpoint, &proof.slot_proof).await?;
             Ok(proof)
+        };
+        let request_account = |endpoint| {
+            let request = move |query_end| request_selection(endpoint, query_end);
+            request_confirmed(
+                (pool, endpoint),
+                min_slot,
+                request,
+                |proof: &AccountProof| &proof.slot_proof,
+            )
         };
         // No proof shows that an account is absent, so only every listed validator's 404 ends the read.
         let find_account = async |endpoint| match request_account(endpoint).await {
@@ -198,7 +238,8 @@ impl Client {
     ) -> Result<ProvedState, Error> {
         let pool = &self.history_pool;
         let path = &format!("/v1/settlement/state?{}", build_query(min_slot, cycle));
-        let request_state = async |endpoint: EndpointIndex| {
+        let request_selection = &async |endpoint: EndpointIndex, query_end: String| {
+            let path = &format!("{path}{query_end}");
             let body = loop {
                 let history = pool.verifier.get_history();
                 let (known, limits) = (history.get_latest(), history.get_message_limits());
@@ -223,8 +264,16 @@ impl Client {
                 .map_err(RequestError::from_invalid)?;
             let cycles = get_cycles(&proved);
             check_selection((proved.slot_proof.header.slot, cycles), (min_slot, cycle))?;
-            confirm_old_proof(pool, endpoint, &proved.slot_proof).await?;
             Ok(proved)
+        };
+        let request_state = |endpoint| {
+            let request = move |query_end| request_selection(endpoint, query_end);
+            request_confirmed(
+                (pool, endpoint),
+                min_slot,
+                request,
+                |proved: &ProvedState| &proved.slot_proof,
+            )
         };
         let (_, proved) = pool
             .read_with_failover(REQUEST_TIMEOUT, request_state)

@@ -39,6 +39,8 @@ pub(super) struct StateParameters {
     cycle: Option<u64>,
     /// The answer is 503 unless this validator finalizes this slot within a second.
     min_slot: Option<u64>,
+    /// Selects the latest kept state through this slot instead, whatever its cycles.
+    max_slot: Option<u64>,
 }
 
 /// The snapshot of the state after `slot`.
@@ -83,16 +85,32 @@ async fn read_state<T: Send + 'static>(
         parameters.cycle.unwrap_or(0),
         state.reader.get_statement_period(),
     );
+    let classes = [WorkClass::LocalState, WorkClass::ColdState];
+    let finalized_slot = state.chain.get_finalized_slot();
+    let last_slot = (parameters.max_slot.map(Slot)).filter(|slot| *slot < finalized_slot);
+    if let Some(Slot(slot)) = last_slot.filter(|slot| state.get_recent_state(*slot).is_none()) {
+        if slot < period {
+            let detail = format!("no state through slot {slot} is kept");
+            return Err(ApiError::service_unavailable(detail));
+        }
+        let read =
+            move |reader: &dyn ChainReader, slot| Ok(extract(&*reader.read_period_state(slot)?));
+        return (state.chain)
+            .read_slot_as(caller, Slot(slot - slot % period), classes, read)
+            .await?;
+    }
     let (tip_state, extract_tip) = (state.clone(), extract.clone());
     let read_tip = move || {
-        let slot = tip_state.chain.get_finalized_slot();
+        let slot = last_slot.unwrap_or_else(|| tip_state.chain.get_finalized_slot());
         let tip = (tip_state.get_recent_state(slot)).filter(|_| slot >= min_slot);
         let tip = tip.ok_or_else(|| {
             ApiError::service_unavailable(format!(
                 "no state of slot {min_slot} or later is in memory"
             ))
         })?;
-        match CycleSearch::start(cycle, period, slot, get_cycles(&tip)) {
+        match CycleSearch::start(cycle, period, slot, get_cycles(&tip))
+            .filter(|_| last_slot.is_none())
+        {
             Some(search) => Ok(Continue(search)),
             None => extract_tip(&tip).map(Break),
         }
@@ -117,7 +135,6 @@ async fn read_state<T: Send + 'static>(
                 },
             )
         };
-        let classes = [WorkClass::LocalState, WorkClass::ColdState];
         let reading =
             (state.chain).read_slot_as(caller, Slot(number * period), classes, read_period);
         match reading.await {

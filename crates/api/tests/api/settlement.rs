@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use delmora_api::Limits;
 use delmora_types::api::TransferStatus::LimitExceeded;
-use delmora_types::api::{RecordRequest, TransferResult, Verdict};
+use delmora_types::api::{AccountProof, RecordRequest, TransferResult, Verdict};
 use delmora_types::governance::{GovernanceRecord, Operation};
 use delmora_types::settlement::{AgentAction, AgentRecord};
 use delmora_types::{Configuration, Marker, SecretKey, Transfer, TransferBody, Verifier};
 
 use crate::authority::Authority;
+use crate::backend::STATEMENT_PERIOD;
 use crate::deduplication::{advance_time, build_uuid_v7, finalize_next};
 use crate::fixture::*;
 use crate::identity::*;
@@ -146,5 +147,26 @@ async fn a_record_needs_a_role_the_agents_signature_and_the_next_number() {
         );
         let text = response.text().await.unwrap();
         assert!(text.contains(expected_text), "{text}");
+    }
+}
+
+/// KB1018. The last slots of a halt can lack a quorum's proof.
+#[tokio::test]
+async fn max_slot_selects_an_earlier_state() {
+    let recent = start_with_caps().await;
+    while recent.backend.ledger.lock().blocks.len() < 3 * STATEMENT_PERIOD as usize + 4 {
+        finalize_next(&recent, &[], 0);
+    }
+    for fixture in [recent.restart().await, recent] {
+        for max_slot in [STATEMENT_PERIOD + 1, 3 * STATEMENT_PERIOD + 3] {
+            let path = format!("/v1/members/0/account?max_slot={max_slot}");
+            let proof: AccountProof = fixture.get_path(&path).await.json().await.unwrap();
+            proof.verify_inclusion().unwrap();
+            let slot = proof.slot_proof.header.slot.0;
+            assert!(
+                slot <= max_slot && max_slot < slot + STATEMENT_PERIOD,
+                "{max_slot}: {slot}"
+            );
+        }
     }
 }

@@ -317,3 +317,13 @@ async fn a_started_statement_waits_for_a_late_proof() {
     });
     assert!(matches!(frames.last(), Some(StatementFrame::End(_))));
 }
+
+/// KB1018. The last slots of a halt can lack a quorum's proof, which must not withhold the earlier ones.
+#[tokio::test]
+async fn a_statement_has_a_part_that_ends_with_one_of_the_last_periods() {
+    let (fixture, range) = (start_chain().await, build_range(1, 1, Some(LAST_SLOT)));
+    let frames = fetch_frames(&fixture, range).await;
+    let parts = accept_frames(&fixture, &mut StatementVerifier::new(range), frames).unwrap();
+    let mut last_slots = parts.iter().map(StatementPart::get_last_slot);
+    assert!(last_slots.any(|slot| slot == Slot(3 * STATEMENT_PERIOD)));
+}

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use delmora_types::Slot;
 
-pub(super) use self::referrals::Referral;
 use super::backoff::Backoff;
 use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, Time, TransferId};
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
+use super::referral::Referral;
 use super::send_queue::{Lane, QueuedTransfer, SendQueue};
 use super::timing::{
     DRAIN_TIMEOUT_COUNT, MAX_STALL_TIMEOUT, MERGE_AGE, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT,

@@ -6,13 +6,14 @@ use delmora_types::api::FlowState;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use super::backlog::{Backlog, Referral, Role, Submission};
+use super::backlog::{Backlog, Role, Submission};
 use super::backoff::Backoff;
 use super::message::{
     AbandonReason, Action, Counters, EndpointIndex, Failure, HOME, RequestId, Response, Time,
     TransferId, TransferResponse,
 };
 use super::outbox::Outbox;
+use super::referral::Referral;
 use super::selector::Selector;
 use super::send_queue::Lane;
 use super::send_schedule::SendSchedule;

@@ -11,6 +11,7 @@ mod machine;
 mod message;
 mod outbox;
 pub(crate) mod ranking;
+mod referral;
 mod selector;
 mod send_queue;
 mod send_schedule;

@@ -132,7 +132,7 @@ async fn a_range_of_old_blocks_needs_no_quorum_for_the_slots_after_it() {
     assert!(follower.next_block().await.unwrap().is_some());
 }
 
-/// KB1018. A validator proves a statement or a state only by its last slot.
+/// KB1018. A validator of release 0.5.0 can prove a statement only by its last slot.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic = "the anchored slots are not released"]
 async fn a_statement_releases_its_anchored_slots_in_a_halt_without_a_quorum_of_votes() {

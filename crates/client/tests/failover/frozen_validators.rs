@@ -109,3 +109,15 @@ fn frozen_standbys_do_not_displace_one_that_has_failed_later() {
     let wait_ms = measure_wait_ms(&mut network, 30_000);
     assert!(wait_ms <= 1500, "{wait_ms} ms");
 }
+
+/// KB951. Slow probes have extended the pause of the standby, or the timeouts of the frozen ones before it.
+#[test]
+#[should_panic = "the move waits for earlier slow probes"]
+fn a_frozen_validator_is_left_within_three_seconds_after_slow_probes() {
+    let waits_ms =
+        [46, 1153].map(|seed| measure_wait_ms(&mut start_disturbed_network(seed), 30_000));
+    assert!(
+        waits_ms.iter().all(|wait_ms| *wait_ms <= 3000),
+        "the move waits for earlier slow probes: {waits_ms:?}"
+    );
+}

@@ -1,11 +1,11 @@
-//! The search for a validator that accepts transfers which the active one declined.
+//! Sends declined transfers to the other validators.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Backlog, Role};
 use crate::failover::message::{AbandonReason, Action, EndpointIndex, RequestId, Time, TransferId};
 use crate::failover::outbox::Outbox;
+use crate::failover::referral::Referral;
 
 /// The delay before a validator that has neither declined nor resolved referred transfers gets them again.
 const REPEAT_DELAY: Duration = Duration::from_millis(250);
@@ -14,56 +14,6 @@ const MAX_REPEATED_COUNT: usize = 8;
 const REPEAT_GAP: Duration = Duration::from_millis(60);
 /// Waiting referrals are merged up to this many transfers.
 const MAX_MERGED_COUNT: usize = 500;
-
-#[derive(Clone, PartialEq, Eq)]
-pub(in crate::failover) struct Referral {
-    pub declined_by: EndpointIndex,
-    remaining: VecDeque<EndpointIndex>,
-    /// The validators of this round that may still finalize the transfers.
-    holders: VecDeque<EndpointIndex>,
-    /// The further validators that have declined them.
-    decline_count: usize,
-    /// With this many, one of those that declined is correct.
-    max_faults: usize,
-    /// The standbys are asked even then.
-    standby_count: usize,
-    pub is_repeated: bool,
-    ends_at: Time,
-}
-
-impl Referral {
-    pub fn new(
-        (declined_by, alternatives): (EndpointIndex, Vec<EndpointIndex>),
-        (max_faults, standby_count): (usize, usize),
-        ends_at: Time,
-    ) -> Self {
-        Self {
-            declined_by,
-            remaining: alternatives.into(),
-            holders: VecDeque::new(),
-            decline_count: 0,
-            max_faults,
-            standby_count,
-            is_repeated: false,
-            // The referrals of one second can then share their requests.
-            ends_at: Time::from_secs(
-                ends_at
-                    .as_secs()
-                    .saturating_add((ends_at.subsec_nanos() > 0).into()),
-            ),
-        }
-    }
-
-    pub fn with_decline(mut self) -> Self {
-        self.decline_count += 1;
-        self
-    }
-
-    /// Records that `endpoint` works, and has neither declined nor resolved the transfers.
-    pub fn record_holder(&mut self, endpoint: EndpointIndex) {
-        self.holders.push_back(endpoint);
-    }
-}
 
 impl Backlog {
     /// Sends withdrawn `transfers` to the next validator of `referral`. After the last, it repeats the
