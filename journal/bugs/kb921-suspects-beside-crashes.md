@@ -16,3 +16,9 @@ Found by a model tester on real processes, also with release 0.5.0. Fixed.
 - **Tests.** `a_short_delay_beside_f_crashes_causes_no_later_coin_views`, `f_failed_leaders_beside_f_crashes_cause_no_later_coin_views` and `suspects_and_unreachable_validators_are_at_most_f_together`.
 - **Cost.** While honest validators are down, as many faulty leaders cost a deadline again. Byzantine leaders that control the delays (KB27) can censor for up to `4n` slots instead of `n`, but only until the schedule gives a view to an honest leader that is neither unreachable nor a suspect. That attack was not run.
 - **Not covered.** Slow and flooding leaders (L4) are skipped beside that limit. Those skips end with their cause.
+
+## On processes
+
+Seven validators, two killed, and two others delayed by 800 ms for 4 s, on a busy machine. Before the fix, one of two runs had 108 coin slots, and a p99 of 2 to 6 s until its end after 70 s. With it, 26 runs had 11 or 12 coin slots and no timeout of L5.
+
+**Unexplained.** The testbed counted three violations in one of those 26 runs. Only the count was kept, and the next 24 runs had none. No transfer was unfinished. Another network may have taken a killed validator's port, but that is a guess.
