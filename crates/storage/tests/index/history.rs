@@ -316,3 +316,20 @@ fn verification_finds_each_damaged_or_missing_history_object() {
             .unwrap();
     }
 }
+
+/// KB1112.
+#[test]
+fn one_lost_object_makes_the_scrub_find_all_others() {
+    let disks = Disks::new(1, true);
+    let (chain, index) = disks.build_index(400);
+    let cold = disks.cold.as_ref().unwrap();
+    for name in list_files(cold, ".history") {
+        cold.get_root().remove_file(&name).unwrap();
+    }
+    // One step in four scrubs.
+    (0..4).for_each(|_| index.run_history_step(&chain).unwrap());
+    assert!(index.get_statistics().lost_table_count > 2);
+    // This step saves the manifest.
+    index.run_history_step(&chain).unwrap();
+    verify_cold_history(&disks.local.get_root(), &ColdStore::from_memory(cold, 0)).unwrap();
+}

@@ -16,6 +16,8 @@ const SUMMARY_NAME: &str = "v2-history.summary";
 const MAX_SUMMARY_BYTES: usize = 4 << 20;
 /// One step in this many verifies a stripe of up to 8 MiB.
 const SCRUB_STEP_INTERVAL: u64 = 4;
+/// After a loss, a step reads a page of up to this many objects.
+const MAX_PROBE_COUNT: usize = 64;
 
 /// Returns the lowest `retain_until_ms` that an entry outside history can have.
 fn get_complete_below_ms(manifest: &Manifest) -> u64 {
@@ -50,10 +52,32 @@ impl DiskIndex {
             }
         }
         state.step_count += 1;
-        match state.step_count.is_multiple_of(SCRUB_STEP_INTERVAL) {
-            true => self.scrub_history(),
-            false => Ok(()),
+        if state.step_count.is_multiple_of(SCRUB_STEP_INTERVAL) {
+            let lost_count = self.get_manifest().history.lost_ids.len();
+            self.scrub_history()?;
+            let history = &self.get_manifest().history;
+            // A store rarely loses only one object.
+            if history.lost_ids.len() > lost_count && state.unprobed_items.is_empty() {
+                state.unprobed_items = history.items.clone();
+            }
         }
+        self.probe_items(&mut state.unprobed_items)
+    }
+
+    /// Reads the first page of some of `items`, and replaces each catalog by the items that it lists.
+    fn probe_items(&self, items: &mut Vec<HistoryItem>) -> Result<()> {
+        for _ in 0..MAX_PROBE_COUNT {
+            let Some(item) = items.pop() else { break };
+            if (self.get_manifest().history.lost_ids).contains(&item.descriptor.layout.id) {
+                continue;
+            }
+            let listed = self.read_history_items(&[&item], |tables| match item.level {
+                0 => (tables[0].file.scan_pages(0..1, |_, _| Ok(()))).map(|()| Vec::new()),
+                _ => read_catalogs(tables),
+            })?;
+            items.extend(listed.into_iter().flatten());
+        }
+        Ok(())
     }
 
     /// Takes the history that skipped slots lack from `summary`, as far as that is complete.

@@ -72,4 +72,6 @@ pub(in crate::index) struct UploadState {
     pub(super) step_count: u64,
     /// The newest adopted tables that no block has been compared with, or `None` until they are listed.
     pub(super) unchecked_tables: Option<Vec<HistoryItem>>,
+    /// The items that have not been read since the scrub found a lost one.
+    pub(super) unprobed_items: Vec<HistoryItem>,
 }
