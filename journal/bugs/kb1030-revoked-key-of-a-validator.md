@@ -10,5 +10,5 @@
 
 `a_replaced_settlement_agent_is_not_appointed_again` is expected to fail.
 
-**The agent of the genesis** is known, as a second model tester pointed out. No other role gets its key, and admission refuses to appoint it again once it is replaced. An approver does not know the current agent, so only validators check the latter.
+**The agent of the genesis** is known, as a second model tester pointed out. No other role gets its key, and admission refuses to appoint it again once it is replaced. An approver does not know the current agent, so only validators check the latter, and that the current agent's key gets no other role.
 Test: `the_settlement_agent_of_the_genesis_gets_no_role_after_its_replacement`.

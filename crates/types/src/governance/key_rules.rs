@@ -75,19 +75,24 @@ fn find_first_agent_key(configuration: &Configuration) -> Option<PublicKey> {
     settlement.terms.agent_public_key
 }
 
-/// Requires that `operations` do not appoint the agent of the genesis again. No proof lists a later one.
+/// Requires that `operations` give the current agent's key no other role, and do not appoint the agent of
+/// the genesis again. No proof lists another replaced one.
 pub(crate) fn check_agent_key(
     configuration: &Configuration,
     current_key: Option<PublicKey>,
     operations: &[Operation],
 ) -> Result<()> {
-    let mut keys = operations.iter().filter_map(KeyRole::from_operation);
-    match find_first_agent_key(configuration) {
-        Some(key) if current_key != Some(key) && keys.any(|new| new == (KeyRole::Agent, key)) => {
-            Err(KeyRole::Agent.reject_used_key(key))
+    let first_key = find_first_agent_key(configuration);
+    for (role, key) in operations.iter().filter_map(KeyRole::from_operation) {
+        let is_used = match role {
+            KeyRole::Agent => first_key == Some(key) && current_key != first_key,
+            _ => current_key == Some(key) && !role.has_key(configuration, key),
+        };
+        if is_used {
+            return Err(role.reject_used_key(key));
         }
-        _ => Ok(()),
     }
+    Ok(())
 }
 
 impl Change {

@@ -282,6 +282,10 @@ fn the_settlement_agent_of_the_genesis_gets_no_role_after_its_replacement() {
     for operations in [
         appoint_agent(public_key),
         vec![Operation::SetMemberKey { id, public_key }],
+        vec![Operation::SetMemberKey {
+            id,
+            public_key: successor_key,
+        }],
     ] {
         assert_error_contains(check_keys(&chain, operations), "needs a new key");
     }
