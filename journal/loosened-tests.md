@@ -61,3 +61,10 @@ Before it, `last_cold_slot` is 128, 128, 0 and 192. So validator 2 has the whole
 | Both | 34, 0, 43, 34 | 34 to 66 | 198, 0, 268, 242 | 0 or 1 |
 
 A view that misses its deadline makes its honest leader a suspect for up to 2,400 slots. By the code, only a success clears it, which a skipped leader cannot have. With `f = 2` that is up to two sevenths of the slots, which fits the measured 24%.
+
+## Tests on a loaded machine
+
+**KB96** did not recur. `valid_floods_are_limited_and_stall_nobody` passed nine of nine runs on three cores: alone, beside 9 and 24 busy loops, and six at once beside six, where [it had failed](bugs/kb96-tests-that-fail-by-chance.md) 11 of 12.
+Its busiest threads took 11 to 15 s of CPU time in 53 to 75 s, and waited up to 24 times as long as they ran. Why it no longer fails was not traced.
+
+The 266 tests of the command, the node and the network ran once, 14 at a time on three cores. None failed by chance. One needed the binary of release 0.4.0 without being marked as ignored, and now is.
