@@ -45,7 +45,7 @@ fn progress_continues_under_one_way_cuts_and_partly_connected_leaders() -> Verdi
     Ok(())
 }
 
-/// Validator 2 could relay the messages of validator 0.
+/// KB1113. Validator 2 could relay the messages of validator 0.
 #[test]
 #[should_panic = "the cut halts the chain"]
 fn progress_continues_under_a_one_way_cut_beside_f_crashes() {
