@@ -68,3 +68,4 @@ A view that misses its deadline makes its honest leader a suspect for up to 2,40
 Its busiest threads took 11 to 15 s of CPU time in 53 to 75 s, and waited up to 24 times as long as they ran. Why it no longer fails was not traced.
 
 The 266 tests of the command, the node and the network ran once, 14 at a time on three cores. None failed by chance. One needed the binary of release 0.4.0 without being marked as ignored, and now is.
+The 651 tests of the API, the banking commands and the client's sockets passed in the same way.

@@ -268,7 +268,7 @@ mod tests {
         let reader = peer.get_reader();
         let (state, tip) = (reader.get_state(), reader.read_block(Slot(2)).unwrap());
         (ledger.install_state(state.as_ref().clone(), &tip)).unwrap();
-        let runs = recover_pending_runs(&network, &directory, &mut ledger);
+        let runs = recover_pending_runs(&network, &directory, &ledger);
         assert!(runs.is_empty(), "the refused transfer is restored");
     }
 
