@@ -11,6 +11,16 @@ fn parse_valid(xml: &str) -> Message {
     message
 }
 
+/// Escapes can take a namespace beyond its limit. Such a transaction has no compact form, and is never paid.
+fn parse_transaction(message: &Message, index: usize) -> Option<Message> {
+    let document = message.extract_document(index);
+    let xml = document.write_xml();
+    let is_refused = Message::parse_bytes(xml.as_bytes())
+        .is_err_and(|error| error.0.contains("a namespace has more than"))
+        && encode_document(&document, &[], 4_096).is_none();
+    (!is_refused).then(|| parse_valid(&xml))
+}
+
 fn check_message(message: Message) {
     let get_status = |rejection: Option<Reason>| {
         rejection.map_or(
@@ -33,8 +43,9 @@ fn check_message(message: Message) {
         return;
     }
     for index in 0..message.transactions.len() {
-        let extracted = parse_valid(&message.extract_document(index).write_xml());
-        if let Some(bytes) = encode_document(extracted.get_document(), &[], 4_096) {
+        if let Some(extracted) = parse_transaction(&message, index)
+            && let Some(bytes) = encode_document(extracted.get_document(), &[], 4_096)
+        {
             assert_eq!(
                 decode_document(&bytes, &[]).as_ref(),
                 Some(extracted.get_document())
@@ -45,8 +56,10 @@ fn check_message(message: Message) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(message) = Message::parse_bytes(input) {
-        if message.get_kind().is_payment() && message.rejection.is_none() {
-            let paid = parse_valid(&message.extract_document(0).write_xml());
+        if message.get_kind().is_payment()
+            && message.rejection.is_none()
+            && let Some(paid) = parse_transaction(&message, 0)
+        {
             assert!(message.has_same_values(0, &paid));
             assert_eq!(message.get_identifiers(0), paid.get_identifiers(0));
             let [own, others] = [&message, &paid].map(|message| {

@@ -67,3 +67,10 @@ The cost is at most one more certificate for each slot and collector; [the measu
 No mark in the file is needed, since the signatures show it. Test: `a_receipt_is_reported_as_provisional_until_its_file_has_an_anchor`.
 
 The limit itself stays: the proof does not exist yet when the writer is killed. Holding the receipt back would lose it instead. `the_first_receipt_of_a_payment_outlasts_its_validator_set` is expected to fail.
+
+## Votes before the report
+
+The commands now fetch a quorum's execution votes before they write their last 8,192 receipts and report any row. So a run that has reported has a permanent file, and a small run that is killed earlier has no provisional one. Test: `a_row_is_reported_only_once_its_receipt_has_the_votes_of_a_quorum`.
+It costs a round trip for each slot before the report, which the command spent after it before, and the file's lock is held meanwhile.
+
+What remains is a slot that no quorum executes within 2 s, as in a halt, protocol version 3, and the earlier receipts of a large run that is killed. No permanent proof exists then. Waiting without a limit would withhold a proved payment for the whole halt. The expected failure above now stands for that case.

@@ -21,3 +21,6 @@ A cheaper check, by one validator or by a sample, would widen this.
 
 Test: `a_reused_id_with_other_content_stops_its_file`, and the model in `chain_model.rs`. The tester's script passes.
 Cost: each new row is looked up at `f + 1` validators, or at all that are listed. [Later measurements](../bulk-lookup-round-trips.md) found the cost in round trips, and cut them. For 200,000 new rows, `status`, which is that lookup with the parsing and the results, took 2.2, 2.4 and 3.0 s, and the whole `submit` 5.7, 6.2 and 5.6 s (development build, four shared cores, load average 79). A hung validator among at most `f + 1` listed ones delays a file by one lookup timeout, up to 12 s.
+
+**Why the rest cannot be fixed.** To the command, one false `unknown` beside three slow validators equals one true `unknown` beside three that it cannot reach. The failover promise requires it to pay in the second case, which `a_file_is_paid_while_only_one_listed_validator_answers` now pins. So any rule that passes the expected failure breaks that promise.
+In a race, both files are looked up before either is sent, and the ledger decides each id alone. Only a marker that both files derive would order them, and files with ids have no name. Each row's status is true in both cases.

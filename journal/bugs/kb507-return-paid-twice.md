@@ -9,3 +9,6 @@
   - Returns that 0.5.0 paid, and those that state neither identifier, are not counted.
 - **Tests.** `test_returns_never_exceed_their_payment`, and two expected failures beside it.
 - **Cost.** One slot and one permanent id for each return, and a round for each earlier return of its payment. A second partial return must state the original amount.
+
+**Why neither can be fixed.** A regenerated `RtrId` and a second partial return of the same amount are the same bytes. Refusing both is the only other rule, and `test_many_partial_returns_of_one_payment_are_paid_within_the_timeout` then fails by its definition, since its returns differ in nothing else.
+A return need not name its payment's ledger id, which can be a dated id of an unstated date, or be in no statement if that payment took another route. So no read proves its amount. Refusing a return without `OrgnlIntrBkSttlmAmt` would refuse valid full returns that 0.5.0 pays, and would limit nothing, since the hub states that amount too.

@@ -10,5 +10,8 @@
 
 **Cost.** One or two more keys to look up for each cancelled row.
 
-**Remains.** A dated id of another time, a return's id, a payment that comes after the lookup, and one that the asked validator hides. The id hashes a time that only the program knows, and an absence has no proof.
-The libraries take ids, not references. `a_reference_that_is_paid_under_the_dated_id_of_another_date_is_not_cancelled` is expected to fail.
+**A dated id of another time.** Only its first six bytes depend on the time. So the command also reads the debtor's statement from one window before the date, and compares the other ten. Test: `a_reference_that_is_paid_under_the_dated_id_of_another_date_is_not_cancelled`.
+A cancellation can be urgent, so that read ends after 100,000 transfers or 5 s, which is its cost, and a failure prevents nothing.
+
+**Remains.** A payment beyond that read, as a model tester showed for a member with more transfers; a return's id; and a payment that comes later. An open status after an incomplete read would leave such a member, or any during an outage of the cold stores, unable to cancel a reference.
+The libraries take ids, not references. `a_paid_reference_is_not_cancelled_while_the_statement_is_unreadable` is expected to fail.

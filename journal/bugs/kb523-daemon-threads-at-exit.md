@@ -8,4 +8,5 @@
 
 **Test.** `test_exit_is_clean_while_a_daemon_thread_runs_user_code_for_a_call`.
 
-**Remains,** before Python 3.14: bytecode of an argument's own class, such as a property of a subclass of `Transfer`. The test's case `attribute` is expected to fail.
+**Subclasses.** A property of a subclass of `Transfer` or `UUID` ran below a native frame too. The wrappers now copy such a value into the plain class first. The test's cases `attribute` and `id` abort without that. It costs two type checks for each transfer.
+The message of a `ValueError` still takes the `repr` of a field that has a wrong type.

@@ -48,3 +48,6 @@ A file whose paid rows were all edited, or whose extension was, is recognized on
 
 The check near the switch now also recognizes a row that its retry paid: `a_row_that_its_retry_paid_without_a_marker_refuses_its_edit_after_the_switch`.
 `a_name_that_was_paid_without_a_marker_refuses_a_file_whose_rows_are_all_edited` is expected to fail.
+
+**Why no cheaper check exists.** A payment without a marker leaves only its id, a hash of the name with the row's content. Neither a validator nor the migration can recover the name, so no index by name can be built. To test a name, the command must hash each such debit with it, and an adversary's edit can hide in the one that it skips.
+So the choice is the first option above, which was built and stopped every new name in an outage of the cold stores, or a bounded read, which is the present one. [KB1061](kb1061-new-name-needs-old-history.md) shows what even one read of old history costs. Ids from the line number would avoid this, but change the ids of paid rows.

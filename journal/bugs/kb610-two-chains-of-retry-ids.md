@@ -17,9 +17,9 @@ Found by a model tester. A dated id D expired, and its renewal R was refused. A 
 - A branch that 0.5.0 cancelled turns the next retry into a cancellation, since that bank may have paid in another way.
 - After 255 refused retries, a cancellation uses the number 0. Before, such a row could never be `cancelled`.
 
-**What remains.** The submission of a signed renewal that is refused answers `LimitExceeded` while its branch is open, because that is its normal first answer. If 0.5.0 has retried it under D, nothing links the two ids, and that answer is wrong. `a_signed_renewal_reports_a_retry_of_release_0_5_0` is expected to fail.
-`reconcile --compare` finds 0.5.0's retries under a renewal's id, but lists one under a retry's id as `missing` and `extra`: that would take 255 more keys for every row.
+**A signed renewal** that was submitted again answered `LimitExceeded` after 0.5.0 had paid it under D, since nothing leads from R to D. The client now looks up a signed derived id before it sends it. Only a refusal that follows that lookup is final, and an earlier one is `Indeterminate`. See `a_signed_renewal_reports_a_retry_of_release_0_5_0` and `only_the_first_submission_of_a_refused_signed_renewal_is_final`. It costs one lookup for the renewals that are submitted within 2 ms.
+For `reconcile --compare`, see [KB1060](kb1060-retry-of-a-retry-is-unpaid.md).
 
-**Tests.** `chains.rs`, and the model in `chain_model.rs`. The model passed 100,000 new cases (seeds 1000 to 1499), and failed with each of twelve fixes disabled in turn. The tester's script passes. With the real 0.5.0 binary, a file that it had renewed, retried and cancelled under both ids was finished with each row paid once, and its later retry under R was a `conflict`.
+**Tests.** `chains.rs`, and the model in `chain_model.rs`. The model passed 100,000 new cases (seeds 1000 to 1499), and 100,000 more after the fix for signed renewals (`CHAIN_MODEL_SEEDS=2000..2500`, in four processes of 2 minutes each). It failed with each of twelve fixes disabled in turn. The tester's script passes. With the real 0.5.0 binary, a file that it had renewed, retried and cancelled under both ids was finished with each row paid once, and its later retry under R was a `conflict`.
 
 **Cost.** One permanent id of the quota and one slot's wait for each refused derived id that is retried or cancelled, and one more lookup for each.

@@ -15,6 +15,7 @@ A signed transfer that was refused stayed `LimitExceeded` after its retry was pa
 A validator that was cut off a moment ago still states that it is at the tip, so it must prove a block that is stamped after its own time at the call. The first version accepted a further slot or a stated halt. A second model tester showed that validators in a partial partition, or after a pause, state both while they lag. So these statuses are now open in a halt. Signed submissions now take the same path.
 
 **What remains of KB514.** A retry that another process sends later, or that only an unasked validator holds, leaves no trace that a reader could see. Only the cancellation is ordered against it.
+No reader can do better: every answer that it gets equals that of a run without the retry, and a retry can be signed at any later time. So the status is either open for every refused row, which is the last option above and changes the exit status of each job of 0.5.0, or it means that no retry is known, as the manual says.
 `a_refusal_is_open_while_an_unlisted_validator_holds_a_retry` is expected to fail. A bank that lists only faulty validators, at most `f`, can still be told `unknown`.
 
 **Tests.** `validators_that_lag_do_not_make_a_paid_retry_refused`, `one_false_unknown_does_not_hide_a_retry_or_a_renewal_at_slow_validators`, `a_signed_transfer_that_was_refused_reports_its_paid_retry`, and the model in `chain_model.rs`. The testers' scripts pass.

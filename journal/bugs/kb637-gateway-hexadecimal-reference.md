@@ -12,3 +12,5 @@
 
 - **Tests.** `test_a_digest_that_reads_as_a_uuid_v7_is_paid`, and the expected failure `test_a_reference_that_reads_as_an_old_uuid_v7_is_paid`.
 - **Cost.** No gateway of 0.5.0 may run in 2032.
+
+**No further fix exists while 0.5.0's answers count.** For a past time, 0.5.0 answers these bytes with `RJCT`, which means that no gateway ever pays them, and it leaves no trace. A new gateway cannot tell whether that has happened, so it must not pay. For a time before 2032, 0.5.0 pays them under the dated id once that time has come, and that id cannot be cancelled earlier. So a payment under another id could be followed by a second.

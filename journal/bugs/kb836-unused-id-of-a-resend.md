@@ -1,11 +1,11 @@
 # KB836: the permanent id of a recognized resend stays unused
 
-- **Found by** a model tester of the [claims](../gateway-claims.md). Partly fixed.
+- **Found by** a model tester of the [claims](../gateway-claims.md).
 - **Cause.** Only a payment or a cancellation can use a permanent id.
 - **Fixed.** The resend proves an alias in a separate marker. After a command has cancelled the id, a pacs.028 reads that and answers `PDNG`, no longer `DS02`. See `test_a_status_request_does_not_reject_a_cancelled_form_of_a_paid_payment`.
-- **Open.** Other values under that id are paid, once, with a true `ACSC`, where `AM05` is expected. The expected failure is `test_the_uetr_of_a_recognized_resend_pays_no_other_content`.
+- **Fixed later.** Other values under that id were paid, once, where `AM05` is expected. Every transaction now looks up its aliases first, which is the last remedy below; [KB1067](kb1064-forms-and-their-aliases.md) has the rule and its cost. See `test_the_uetr_of_a_recognized_resend_pays_no_other_content`.
 
-These remedies were worked through, and none was built.
+These remedies were worked through, and at first none was built.
 
 | Remedy | Why not |
 |---|---|

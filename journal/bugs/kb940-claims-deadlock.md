@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | KB940 | A return that nobody had cancelled was `RJCT DS02` in every form | Its spellings `TX 206` and `TX  206` reached one gateway at once. Each submitted two claims in parallel, and each won one. They waited for each other until the timeout cancelled both. Any two transactions with two common claims could do that, so also the two epochs of a UETR | The sequences of claims are locks in one order. Number 0 of all is still submitted at once, but each claim is conditional on the earlier ones, and a loser withdraws the later ones before others need to wait | `test_two_spellings_that_each_win_one_claim_are_paid_once`, `test_partial_returns_with_different_identifiers_are_paid_together`, `claim_model` |
 | KB941 | With permanent ids, a second return got `AB03` after 20 s instead of `AM05`, and cancelled the id of a paid one. A third was then paid beyond the limit | A return that had gained its UETR held that UETR's claim. It was recognized as a resend, so its id was never used, and its successor waited for it | Every recognized resend proves an alias, a separate marker, before its `ACSC` | `test_a_return_counts_one_that_was_recognized_as_a_resend` |
-| KB942 | From the code, not seen in a run: a form could get `DS02` within its timeout, for a payment over the cap, or `AM05` although another form was paid | A waiting form cancelled its predecessor at its own deadline, which can be the earlier one. Every shared rejection was `DS02`. A rejection skipped the remaining claims | It cancels a predecessor only after seeing it open for a whole timeout. It shares `AM04`. A rejected form passes all its claims | `racing_forms_get_one_status_despite_errors_and_caps`; the first has no test of its own |
+| KB942 | From the code, not seen in a run: a form could get `DS02` within its timeout, for a payment over the cap, or `AM05` although another form was paid | A waiting form cancelled its predecessor at its own deadline, which can be the earlier one. Every shared rejection was `DS02`. A rejection skipped the remaining claims | It cancels a predecessor only after seeing it open for a whole timeout. It shares `AM04`. A rejected form passes all its claims | `test_a_form_past_its_own_timeout_leaves_its_predecessor_a_whole_timeout` fails with the form's own deadline. `racing_forms_get_one_status_despite_errors_and_caps` fails with `DS02` for every shared rejection, at seed 2, and also if a rejection skips the claims |
 
 The date, the network id and the order of a block's transfers were not the cause. Both new Python tests fail on the earlier build, the first with `DS02` as in CI.
 

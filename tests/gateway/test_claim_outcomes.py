@@ -8,10 +8,12 @@ from pathlib import Path
 import pytest
 
 from iso_messages import build_pacs028, generate_uetr, post_message
+from known_bugs import KnownBugError, assert_result
 from network import Network, Server, run_delmora, send_request, start_network, wait_until
 from plain_messages import get_date, wrap_text, write_message, write_return, write_transfer
 
 PAID = "ACSC"
+ORIGINAL_GROUP = wrap_text("OrgnlGrpInf", wrap_text("OrgnlMsgId", "1") + wrap_text("OrgnlMsgNmId", "pacs.008.001.08"))
 
 
 def send_each(gateway: Server, *transactions: str, path: str = "/payments") -> list[str]:
@@ -154,7 +156,15 @@ def test_a_status_request_is_open_if_its_reference_was_rejected_before_its_date(
     """KB1079."""
     gateway, reference = shared_network.gateways[0], generate_uetr()[:8]
     assert send_each(gateway, write_transfer(None, reference), path="/cancellations") == ["RJCT DS02"]
-    group = wrap_text("OrgnlGrpInf", wrap_text("OrgnlMsgId", "1") + wrap_text("OrgnlMsgNmId", "pacs.008.001.08"))
     for day_count, expected in [(-1, "RJCT DS02"), (2, "PDNG NARR")]:
         terms = wrap_text("OrgnlTxId", reference) + wrap_text("OrgnlTxRef/IntrBkSttlmDt", get_date(day_count))
-        assert post_message(gateway.url, build_pacs028(group + terms)) == [expected]
+        assert post_message(gateway.url, build_pacs028(ORIGINAL_GROUP + terms)) == [expected]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB1079: a cancellation does not state its content")
+def test_a_status_request_without_the_uetr_does_not_reject_a_paid_payment(shared_network: Network) -> None:
+    gateway, uetr = shared_network.gateways[0], generate_uetr()
+    send_each(gateway, write_transfer(None, uetr[:8], amount="7.00"), path="/cancellations")
+    assert send_each(gateway, write_transfer(uetr, uetr[:8])) == [PAID]
+    request = build_pacs028(ORIGINAL_GROUP + wrap_text("OrgnlTxId", uetr[:8]))
+    assert_result(post_message(gateway.url, request), ["PDNG NARR"], ["RJCT DS02"])

@@ -423,7 +423,12 @@ impl<'a> Evaluation<'a> {
             let paid_id = self.claim_alias(0, own_id, Form::default())?.id;
             aliases.extend((paid_id != own_id).then(|| Claimant::from_id(paid_id)));
         }
-        let mut open_status = None;
+        let last_alias = self
+            .view
+            .get_claim(&Sequence::for_alias(own_id), MAX_ALIAS_COUNT - 1);
+        let mut open_status = last_alias.map(|_| {
+            report_pending("this id has been the resend of too many payments to tell whether this one is paid; send it with its UETR")
+        });
         for Claimant { id, form, .. } in aliases {
             let is_confirmed = form != UNCONFIRMED_FORM;
             // Its claims have just compared it with that payment.

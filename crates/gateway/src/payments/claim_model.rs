@@ -420,7 +420,11 @@ impl Model {
                 (paid_id, None)
             }
             Decision::Uncompared(status) => {
-                assert!(self.ledger.contains_key(&id), "{status:?} for an unused id");
+                let has_aliases = self.find_marker(&Sequence::for_alias(id), 1).is_some();
+                assert!(
+                    self.ledger.contains_key(&id) || has_aliases,
+                    "{status:?} for an unused id"
+                );
                 (id, Some(Reason::new(OPEN_CODE, "it may be a resend")))
             }
         };
@@ -670,13 +674,13 @@ impl Model {
 
     /// Returns the final status of a transaction: the payment that is paid, or a reason.
     fn get_status(&self, (id, reason): &(Id, Option<Reason>)) -> Result<usize, ReasonCode> {
+        if reason
+            .as_ref()
+            .is_some_and(|reason| reason.code == OPEN_CODE)
+        {
+            return Err(OPEN_CODE);
+        }
         match self.ledger[id] {
-            _ if reason
-                .as_ref()
-                .is_some_and(|reason| reason.code == OPEN_CODE) =>
-            {
-                Err(OPEN_CODE)
-            }
             IdUse::Payment((number, index)) => Ok(self.requests[number].payments[index]),
             IdUse::Marker(paid) => self.get_status(&(paid.id, None)),
             IdUse::Expiry => Err(ReasonCode::InvalidDate),
@@ -889,6 +893,25 @@ fn a_resend_is_never_rejected_whatever_else_has_its_reference() {
         }
         assert!(model.count_payments().iter().all(|count| *count <= 1));
     });
+}
+
+/// KB1064. The last resends find no free alias.
+#[test]
+fn a_resend_beyond_the_last_alias_is_later_open() {
+    let mut model = Model::new(0, Faults::default());
+    (model.is_dated, model.payments) =
+        (false, Vec::from_iter((1..=6).map(build_recurring_payment)));
+    for payment in 0..6 {
+        for has_uetr in [true, false] {
+            let form = model.write_form(payment, has_uetr);
+            assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
+        }
+    }
+    model.start_ms += 100 * HOUR_MS;
+    for (payment, expected) in [(3, Ok(3)), (5, Err(OPEN_CODE))] {
+        let form = model.write_form(payment, false);
+        assert_eq!(model.decide_form(payment, &form, false), expected);
+    }
 }
 
 /// KB1077. A form without a UETR is rejected, by itself or for an earlier payment's use of its id. It is corrected by
