@@ -1,10 +1,12 @@
 //! Certificates and proofs of two chains, which an override or more than `f` faulty validators can produce.
 
 use delmora_core::message::{Position, RejoinAnswer, Statement, Status, VoteKind};
-use delmora_core::{Message, Record, RejoinState, SigningState, StopReason};
+use delmora_core::{
+    FloorOverride, Message, OverrideStatus, Record, RejoinState, SigningState, StopReason,
+};
 use delmora_execution::MemoryLedger;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
-use delmora_types::{Block, CertifiedBlock, Manifest, Slot};
+use delmora_types::{Block, CertifiedBlock, Manifest, Slot, ValidatorIndex};
 
 use crate::harness::Harness;
 use crate::peers::*;
@@ -69,11 +71,22 @@ pub fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
     }
 }
 
-/// KB296. It keeps the proof, since retired keys could send the same statuses against a real one.
+/// KB296.
 #[test]
-fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
+#[should_panic = "the abandoned proof was adopted"]
+fn a_laggard_refuses_a_proof_that_its_peers_have_abandoned() {
     let mut voter = Harness::start_voter();
     let [holder, peers @ ..] = voter.quorum.0;
+    for peer in peers {
+        voter.deliver_status(peer, SLOT + WINDOW);
+    }
+    deliver_suspension_proof(&mut voter, holder);
+    let number = voter.replica.get_membership().get_current().get_number();
+    assert_eq!(number, 0, "the abandoned proof was adopted");
+}
+
+/// Returns the status with which `holder` has announced the proof.
+fn deliver_suspension_proof(voter: &mut Harness, holder: ValidatorIndex) -> Status {
     let status = Status {
         proof_count: 1,
         ..Status::default()
@@ -83,6 +96,15 @@ fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
         holder,
         Message::Proofs(vec![build_suspension_proof(voter.quorum)]),
     );
+    status
+}
+
+/// KB296. It keeps the proof, since retired keys could send the same statuses against a real one.
+#[test]
+fn a_laggard_reports_a_proof_that_its_peers_have_abandoned() {
+    let mut voter = Harness::start_voter();
+    let [holder, peers @ ..] = voter.quorum.0;
+    let status = deliver_suspension_proof(&mut voter, holder);
     let first_slot = voter
         .replica
         .get_membership()
@@ -176,4 +198,31 @@ fn an_override_of_release_0_4_0_signs_until_a_later_chain_disputes_it() {
     assert_eq!(get_state(&voter), SigningState::OverrideDisputed);
     voter.restart_process();
     assert_eq!(get_state(&voter), SigningState::OverrideDisputed);
+}
+
+/// KB1100. Release 0.5.0 has inferred that override from the floor of an abandoned chain.
+#[test]
+fn a_disputed_override_of_a_future_slot_prevents_no_signature() {
+    let window = NETWORK.genesis.get_parameters().window;
+    let slot = Slot(100 * window);
+    let records = vec![
+        Record::Rejoin(RejoinState {
+            position: Position {
+                signing_floor: slot + (3 * window + 1),
+                wal_sequence: 0,
+            },
+            is_floor_overridden: true,
+            ..RejoinState::default()
+        }),
+        Record::Override(FloorOverride {
+            slot,
+            time_ms: u64::MAX,
+            status: OverrideStatus::Disputed,
+        }),
+    ];
+    let voter = Harness::start_at(Harness::start_voter().index, START_MS, records);
+    assert_eq!(
+        voter.replica.get_report().signing_state,
+        SigningState::Signing { floor: Slot(0) }
+    );
 }

@@ -3,7 +3,7 @@
 use delmora_core::Event;
 use delmora_simulator::{
     Crash, DiskLoss, Fault, LinkEffect, MessageClass, Misbehavior, PlannedChange, RetiredBehavior,
-    Scenario, SeedOptions, Selector, Simulation, Verdict, run_campaign,
+    Scenario, SeedOptions, Selector, Simulation, ValidatorSet, Verdict, run_campaign,
 };
 use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Hash, MemberId, Slot, ValidatorIndex};
@@ -173,12 +173,19 @@ pub fn forge_a_checkpoint_with_the_retired_set(mut scenario: Scenario) -> Verdic
 
 #[test]
 fn the_last_old_slot_gets_a_checkpoint_for_the_new_set_in_a_halt() -> Verdict {
-    require_checkpoint_in_a_halt(0)
+    require_checkpoint_in_a_halt(0, 4)
 }
 
 #[test]
 fn the_last_old_slot_gets_a_checkpoint_for_a_disjoint_set_in_a_halt() -> Verdict {
-    require_checkpoint_in_a_halt(4)
+    require_checkpoint_in_a_halt(4, 4)
+}
+
+/// KB100.
+#[test]
+#[should_panic = "clients refuse the checkpoint"]
+fn the_last_old_slot_gets_a_checkpoint_without_a_quorum_of_the_ended_set() {
+    require_checkpoint_in_a_halt(4, 2).unwrap();
 }
 
 #[test]
@@ -199,8 +206,9 @@ fn a_single_validator_proves_its_last_slot_in_a_halt() -> Verdict {
     Ok(())
 }
 
-/// Three validators join, and stop before the first slot of their set.
-fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
+/// Three validators join, and stop before the first slot of their set. After the last old slot,
+/// `running_count` of the four earlier ones keep running.
+fn require_checkpoint_in_a_halt(removed_count: usize, running_count: u16) -> Verdict {
     let change = PlannedChange::ReplaceValidators {
         added_count: 3,
         removed_count,
@@ -210,9 +218,18 @@ fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
         simulation.get_governance().get_latest().get_number() == 1
     })?;
     simulation.start_fault(Fault::Crash((4..7).into(), Crash::Kill))?;
+    if running_count < 4 {
+        let first_slot = simulation.get_governance().get_latest().get_first_slot();
+        simulation.run_until("the last old slot is finalized", 10_000, |simulation| {
+            simulation.get_lowest_finalized((0..4).into()).next() == first_slot
+        })?;
+        simulation.run_for(1_000)?;
+        let stopped = usize::from(running_count)..4;
+        simulation.start_fault(Fault::Crash(stopped.into(), Crash::Kill))?;
+    }
     simulation.run_for(10_000)?;
     let latest = simulation.get_governance().get_latest();
-    for index in 0..4 {
+    for index in 0..running_count {
         let checkpoint = simulation.get_checkpoint(ValidatorIndex(index)).unwrap();
         assert_eq!(checkpoint.slot.next(), latest.get_first_slot());
         let is_accepted = match removed_count {
@@ -667,4 +684,34 @@ fn proposed_reviews_do_not_schedule_a_set_that_has_stopped() {
         (0..4).into(),
         "KB860: proposed reviews scheduled a set that has stopped"
     );
+}
+
+/// KB1003. Validators 0 and 1 are down while a Byzantine dealer swaps their shares. Only coin views decide.
+#[test]
+fn validators_that_missed_the_review_of_a_bad_share_report_that_and_the_chain_advances() -> Verdict
+{
+    let (absent, mut reported_count) = (ValidatorSet::from(0..2), 0);
+    for dealer in [2, 5, 6, 9].map(ValidatorIndex) {
+        let mut scenario = configure_validators(Scenario::new(1, 10), |config| {
+            config.max_leader_timeout_ms = 0
+        });
+        scenario.misbehaviors = vec![(dealer, Misbehavior::EchoDelayer)];
+        let change = PlannedChange::ReplaceValidators {
+            added_count: 1,
+            removed_count: 0,
+        };
+        let mut simulation = start_with_changes(scenario, 1, &[change])?;
+        let crash = simulation.start_fault(Fault::Crash(absent, Crash::Kill))?;
+        simulation.require_planned_changes()?;
+        simulation.end_fault(crash)?;
+        simulation.wait_for_signing(absent, 60_000)?;
+        for validator in simulation.get_all().iter() {
+            let is_missing = (simulation.get_report(validator).unwrap()).is_coin_share_missing;
+            assert!(!is_missing || absent.contains(validator), "{validator:?}");
+            reported_count += usize::from(is_missing);
+        }
+        simulation.require_full_recovery()?;
+    }
+    assert!(reported_count > 0, "no validator reports a missing share");
+    Ok(())
 }
