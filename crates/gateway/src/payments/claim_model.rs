@@ -4,6 +4,7 @@
 //! order, within and across blocks, and results and lookups are late by any time.
 
 use std::collections::{BTreeMap, HashMap};
+use std::panic::RefUnwindSafe;
 use std::sync::LazyLock;
 
 use delmora_iso20022::{Message, Reason, ReasonCode, Status};
@@ -437,7 +438,7 @@ impl Model {
             return;
         }
         let mut requests = match request.rounds.plan_round() {
-            Round::Blocked(requests) => requests,
+            Round::Blocked(requests) => *requests,
             Round::Decided(decided) => {
                 for (candidate, decision) in decided {
                     self.apply_decision((number, candidate.index), candidate, decision);
@@ -759,7 +760,7 @@ impl Model {
     }
 }
 
-fn check_seeds(faults: Faults, check_model: fn(&mut Model)) {
+fn check_seeds(faults: Faults, check_model: impl Fn(&mut Model) + RefUnwindSafe) {
     for seed in 0..SEED_COUNT {
         let result = std::panic::catch_unwind(|| check_model(&mut Model::new(seed, faults)));
         assert!(result.is_ok(), "seed {seed} with {faults:?}");
@@ -958,9 +959,8 @@ fn any_of_many_similar_payments_may_lose_its_uetr() {
     });
 }
 
-/// KB1066. The forms have one UETR and two dates, the first of which has expired.
-#[test]
-fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
+/// KB1066. The forms have one UETR and two dates, the first of which has expired. That is replayed every four hours.
+fn check_expired_form(replay_count: usize) {
     check_seeds(Faults::default(), |model| {
         (model.is_dated, model.max_delay_ms) = (true, 0);
         model.payments = vec![build_recurring_payment(1)];
@@ -977,11 +977,22 @@ fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
             );
         }
         assert_eq!(model.decide_form(0, &corrected, false), Ok(0));
-        for _ in 0..8 {
+        for _ in 0..replay_count {
             assert_eq!(model.decide_form(0, &expired, false).is_ok(), is_resend);
             model.start_ms += 4 * HOUR_MS;
         }
     });
+}
+
+#[test]
+fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
+    check_expired_form(8);
+}
+
+#[test]
+#[should_panic = "seed"]
+fn an_expired_form_keeps_its_status_after_its_claims_have_expired() {
+    check_expired_form(20);
 }
 
 /// Returns a model with `return_count` returns of 1, all of one payment of `original_amount_minor`.

@@ -22,7 +22,7 @@ pub(super) struct ClaimRounds {
 pub(super) enum Round {
     /// These candidates have left.
     Decided(Vec<(Candidate, Decision)>),
-    Blocked(Requests),
+    Blocked(Box<Requests>),
 }
 
 impl ClaimRounds {
@@ -48,7 +48,7 @@ impl ClaimRounds {
             |(position, candidate)| candidate.evaluate_claims(position, context, &mut requests),
         ));
         if decisions.iter().all(Option::is_none) {
-            return Round::Blocked(requests);
+            return Round::Blocked(requests.into());
         }
         let mut decided = Vec::new();
         for (candidate, decision) in std::mem::take(&mut self.candidates)

@@ -351,7 +351,7 @@ impl OpenMessage {
                     Box::pin(self.hash_values(&mut open.rounds.view, requests.values_hashes)).await
                 }
                 Round::Blocked(requests) => {
-                    if !self.run_round(open, requests, deadline).await {
+                    if !self.run_round(open, *requests, deadline).await {
                         sleep(RETRY_DELAY).await;
                     }
                 }
