@@ -4,7 +4,7 @@
 - **Symptom.** With at most `f + 1` listed validators, as most banks have, one that is not the first holds a lookup of 1,000 unused ids, and so a new file, for 12 s.
 - **Cause.** "Unused" has no proof, so the client awaits each listed validator for the lookup's timeout.
 - **Fix.** A frozen one is now probed, and left after 2.5 s. Test: `a_large_lookup_does_not_wait_its_timeout_for_a_frozen_further_validator`.
-- **Second fix.** That probe is now a lookup of one new id, so a validator that answers its status and no lookup is left after 2.5 s too. It replaces the status request, and adds no work. Test: `a_large_lookup_leaves_a_further_validator_that_answers_only_its_status`.
+- **Second fix.** That probe is now a lookup of one new id, so a validator that answers its status and no lookup is left within 3 s too (on a virtual clock). It replaces the status request, and adds no work. Test: `a_large_lookup_leaves_a_further_validator_that_answers_only_its_status`.
   The cost: a correct one that sends no byte for 2.5 s, and needs over 2 s for one id, is left as well. A file of one row always had that limit.
 - **Open.** One that answers the probes and withholds only large lookups still costs 12 s, once for each 100,000 ids. A timeout of a few times the first answer's latency was rejected: a faulty first validator would shorten it, and hide a payment that only a slow honest one proves (KB45).
   Asking without receipts first, within 2.5 s, was rejected on paper for the same reason: a correct validator that searches its history for 3 s gives the same responses, and may be the only one that knows a payment. So no client has both the 3 s and that answer.

@@ -41,6 +41,7 @@ const MAX_STATUS_BYTES: usize = 4 << 20;
 const TIMEOUT_STEP_COUNT: u32 = 4;
 /// How long a connection with an open request may receive nothing before it is probed.
 const SILENCE_PROBE_DELAY: Duration = Duration::from_millis(500);
+const SILENCE_STEP_COUNT: u32 = 4;
 const JSON_CONTENT_TYPE: &str = "application/json";
 
 /// Fails `request` with [`RequestError::Timeout`] after `timeout`.
@@ -155,7 +156,10 @@ impl Connection {
         loop {
             let read_count = self.connector.get_read_count();
             let is_silent = || self.connector.get_read_count() == read_count;
-            sleep(SILENCE_PROBE_DELAY).await;
+            // A byte restarts the delay at the next step, and not only at its end.
+            for _ in (0..SILENCE_STEP_COUNT).take_while(|_| is_silent()) {
+                sleep(SILENCE_PROBE_DELAY / SILENCE_STEP_COUNT).await;
+            }
             if is_silent()
                 && let Err(error @ RequestError::Timeout(_)) =
                     apply_timeout(timeout, send_probe()).await

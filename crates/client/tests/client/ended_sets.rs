@@ -18,8 +18,9 @@ async fn read_stream(client: &Client, is_statement: bool, last_slot: Slot) -> Re
 }
 
 /// KB1010.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_stream_releases_no_slot_of_a_configuration_whose_proof_is_withheld() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     network.set_behavior(0, Behavior::WithheldConfigurations);
     let id = MemberId(1);
@@ -42,8 +43,9 @@ async fn a_stream_releases_no_slot_of_a_configuration_whose_proof_is_withheld() 
 }
 
 /// KB13. Retired keys that withhold all later blocks give the same responses, with any outcome.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn old_outcomes_in_a_stream_need_the_proof_of_a_quorum() {
+    start_virtual_clock();
     for is_statement in [false, true] {
         let network = MockNetwork::start_in_past(4, 120_000).await;
         network.withhold_quorum_votes();
@@ -62,8 +64,9 @@ async fn old_outcomes_in_a_stream_need_the_proof_of_a_quorum() {
 }
 
 /// KB13.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn every_endpoint_is_asked_for_configurations_before_old_outcomes_of_version_3() {
+    start_virtual_clock();
     let network = MockNetwork::start_version_3(4, WINDOW_MS, 120_000).await;
     let id = MemberId(1);
     network.wait_for_block(Slot(2)).await;
@@ -80,8 +83,9 @@ async fn every_endpoint_is_asked_for_configurations_before_old_outcomes_of_versi
 }
 
 /// KB43. The faulty validator's slot is stamped after the call, by a clock that is behind.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_validator_that_denies_its_lag_does_not_hide_a_slower_current_one() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     network.set_lead_ms(600_000);
     let old_slot = network.get_finalized_slot() + 10;
@@ -94,8 +98,9 @@ async fn a_validator_that_denies_its_lag_does_not_hide_a_slower_current_one() {
 }
 
 /// KB13. The last part has two slot proofs, and the first proves its entries.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_true_end_does_not_confirm_a_forged_proof_of_old_entries() {
+    start_virtual_clock();
     let network = MockNetwork::start_in_past(4, 120_000).await;
     network.wait_for_block(Slot(1)).await;
     network.set_behavior(0, Behavior::ForgedHeadProofs);
@@ -125,17 +130,19 @@ async fn halt_without_quorum_votes() -> (MockNetwork, Client, Slot) {
     (network, client, anchored_slot)
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_range_of_old_blocks_needs_no_quorum_for_the_slots_after_it() {
+    start_virtual_clock();
     let (_network, client, slot) = halt_without_quorum_votes().await;
     let mut follower = client.follow_blocks(slot, Some(slot));
     assert!(follower.next_block().await.unwrap().is_some());
 }
 
 /// KB1018. A validator of release 0.5.0 can prove a statement only by its last slot.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 #[should_panic = "the anchored slots are not released"]
 async fn a_statement_releases_its_anchored_slots_in_a_halt_without_a_quorum_of_votes() {
+    start_virtual_clock();
     let (network, client, _) = halt_without_quorum_votes().await;
     (0..4).for_each(|index| network.set_behavior(index, Behavior::SparseProofs));
     let last_slot = Some(network.get_finalized_slot());

@@ -228,8 +228,9 @@ async fn a_lookup_with_a_clock_that_is_ahead_does_not_wait_for_a_hung_validator(
 }
 
 /// The first read waits for the frozen validator, and later ones only once it has answered again.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_frozen_validator_does_not_delay_every_read_of_the_current_slot() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     network.set_behavior(3, Behavior::Silent);
     let (client, started_at) = (start_client(&network), tokio::time::Instant::now());

@@ -33,6 +33,19 @@ use delmora_types::{MemberId, Parameters, SecretKey, Transfer, TransferBody, Tra
 /// The default deduplication window.
 const WINDOW_MS: u64 = 72 * 3_600_000;
 
+/// Pauses the clock of a current-thread runtime, and advances it by a millisecond whenever all tasks have been
+/// idle for one. Neither computation nor a loaded machine then uses up a timeout, and sockets still work.
+fn start_virtual_clock() {
+    const STEP: Duration = Duration::from_millis(1);
+    tokio::time::pause();
+    tokio::spawn(async {
+        loop {
+            tokio::time::sleep(STEP).await;
+            std::thread::sleep(STEP);
+        }
+    });
+}
+
 fn start_client_with(network: &MockNetwork, configure: impl FnOnce(&mut ClientConfig)) -> Client {
     let mut config = ClientConfig::new(network.endpoints.clone());
     configure(&mut config);

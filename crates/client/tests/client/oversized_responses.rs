@@ -195,8 +195,9 @@ fn build_stalled_body(byte_count: usize) -> BoxStream<'static, Bytes> {
 }
 
 /// KB1013. The decoder of a chain proof buffers 65 bytes for each byte of nested arrays.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_chain_proof_has_a_small_limit() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     let build_body = || build_stalled_body(2 << 20);
     let url = start_server("/v1/checkpoints/1", 200, build_body).await;
@@ -206,8 +207,9 @@ async fn a_chain_proof_has_a_small_limit() {
 }
 
 /// KB1013.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn the_unfinished_results_of_one_validator_share_a_limit() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     let build_body = || build_stalled_body(90 << 20);
     let url = start_server("/v1/lookups", 200, build_body).await;
@@ -222,8 +224,9 @@ async fn the_unfinished_results_of_one_validator_share_a_limit() {
 }
 
 /// KB1013.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_slot_proof_has_a_small_limit() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     let url = start_server("/v1/slots/1/proof", 200, || build_stalled_body(2 << 20)).await;
     let client = start_lone_client(&network, url, Duration::from_secs(5));

@@ -47,6 +47,7 @@ async fn a_lookup_asks_a_second_validator_if_the_first_is_slow() {
 /// KB1015. A search for the slot of a time reads dozens of headers in turn.
 #[tokio::test]
 async fn reads_of_headers_leave_a_slow_validator() {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     network.wait_for_block(Slot(10)).await;
     network.set_behavior(0, Behavior::DelayedProofs(Duration::from_millis(1700)));
@@ -61,29 +62,31 @@ async fn reads_of_headers_leave_a_slow_validator() {
     );
 }
 
-/// Looks up unused ids at two validators within `timeout`. The second answers no lookup of over `max_key_count` keys.
-async fn look_up_beside_slow_validator(max_key_count: usize, timeout: Duration) {
+/// Looks up unused ids at two validators within 3 s. The second answers no lookup of over `max_key_count` keys.
+async fn look_up_beside_slow_validator(max_key_count: usize) {
+    start_virtual_clock();
     let network = MockNetwork::start(4).await;
     network.set_behavior(1, Behavior::SlowLookups(max_key_count));
     let client = start_client_with(&network, |config| config.endpoints.truncate(2));
     let keys = Vec::from_iter((0..KEY_COUNT).map(|_| build_key(generate_transfer_id())));
-    let lookup = tokio::time::timeout(timeout, client.look_up_transfers(&keys)).await;
+    let lookup =
+        tokio::time::timeout(Duration::from_secs(3), client.look_up_transfers(&keys)).await;
     lookup
         .expect("the lookup waits for the second validator")
         .unwrap();
 }
 
-/// KB931. It takes 2.5 s, and the limit is below the lookup's own timeout.
+/// KB931.
 #[tokio::test]
 async fn a_large_lookup_leaves_a_further_validator_that_answers_only_its_status() {
-    look_up_beside_slow_validator(0, Duration::from_secs(10)).await;
+    look_up_beside_slow_validator(0).await;
 }
 
 /// KB931. A correct validator that searches its history gives the same responses, so the lookup waits 12 s.
 #[tokio::test]
 #[should_panic = "the lookup waits for the second validator"]
 async fn a_lookup_of_unused_ids_is_not_held_by_one_of_f_plus_one_validators() {
-    look_up_beside_slow_validator(1, Duration::from_secs(3)).await;
+    look_up_beside_slow_validator(1).await;
 }
 
 /// KB621.
