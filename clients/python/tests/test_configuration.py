@@ -96,6 +96,7 @@ def version_3_network(tmp_path, run_command):
         run_command(f"genesis {step}")
     # The ceremony creates only version 4. The error for the changed document names its true id.
     document = json.loads((tmp_path / "genesis.json").read_text()) | {"version": 3}
+    del document["parameters"]["salts_agent_records"]
     with pytest.raises(VerificationError, match="network_id") as error:
         Genesis.from_json(document)
     [document["network_id"]] = set(re.findall("[0-9a-f]{64}", str(error.value))) - {document["network_id"]}
