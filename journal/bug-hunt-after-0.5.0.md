@@ -26,7 +26,9 @@ and the flood test, which now runs alone, may hide a small regression in the dec
 
 One checker flagged 7 transfers around the switch that were `pending` and never paid. They were probably refused as `unmigrated`, which the promise "Accepted transfers" allows, but nobody confirmed that.
 
-## Leads that nobody has run
+## Leads of that pass
+
+All were run later, and became KB1002, KB1003, KB1010, KB1011, KB1030 to KB1034, KB1060 and KB1061.
 
 - Each reconnection of one peer makes every origin resend its late batches without backoff.
 - A faulty peer that accepts dials and closes at once costs handshakes and 2 MiB of uncharged padding each time.
@@ -44,3 +46,34 @@ One checker flagged 7 transfers around the switch that were `pending` and never 
 - `valid_floods_are_limited_and_stall_nobody` found the chain behind, as in KB96.
 - `reconfiguration_brings_every_change_into_force_under_load` reported P4: the retiring validator had shown slot 38 of its 40. The testbed ended a run without waiting for a retiring validator, which may explain it. It now waits for that validator's last slot, as long as it advances. With that seed, 16 runs each of 0.5.0 and of the new code passed at a lower load.
 - In `a_stalled_key_generation_is_cancelled_and_its_keys_join_later`, one validator ended without a log line or a kernel message. Another process on the shared machine may have killed it; that is not shown.
+
+## On the changed system
+
+A second group of model testers ran the build with the overload fixes, and others then ran the fixes of their finds.
+
+| Part | Finds | What held |
+|---|---|---|
+| Gateway | Ten, of which two paid twice (KB1064 to KB1073) | 7,320 families of racing forms under 65 faults; 7,133 payments beside gateways of 0.5.0 |
+| Core and storage | KB1000, KB1001, KB1004 | 630,000 acknowledged transfers under 140 faults on 4, 7 and 19 validators; 121,000 recorded operations under 88 faults |
+| Banks and the API's limits | Eight, of which one paid twice (KB1063, KB1012 to KB1015, KB1017, KB1074, KB1075) | 925 files under 69 faults; 177 partly paid files through the switch; nine kinds of flood, with a peak of 805 MiB |
+| Operators and promises | KB1035, KB1100, KB1101 | 216,851 recorded operations under 191 faults; 50 faults at a change of the set or the version; 108 altered ceremony files |
+| Sync and key generation | KB1102, KB1103 | 91 syncs with about 1,600 corrupted replies; false dealings, reviews and coin shares |
+| Fixes of the gateway | Seven, of which four paid twice | 3,000 families under faults and clock steps |
+| Their corrections | Six: one paid twice, and four were regressions | 3,600 families |
+| Fixes of the operators' bugs | Five remainders | Four runs of random runbooks with 150 faults |
+| Fixes of the client | Seven, of which four were regressions | 931 files under 75 faults |
+| The 204 scripts of earlier testers | No regression. Three show open bugs (KB31, KB637, KB646), and three needed an adapted copy (KB39, KB600, KB692) | 198 pass unchanged |
+
+The checker of the operators' tester reported twelve violations. Three came from a fault that replaced a cold store by another, and eight from its own harness.
+One `pending` transfer never reached the chain. It was probably a resend at its deadline, but that run recorded no deadlines; a rerun with them was clean.
+One fresh network did not become ready within 60 s, and its logs were not kept.
+
+**Every pass over the gateway's claims has found double payments:** 10, 18, 10, 7 and 6 finds in five passes. Each needs a resend whose identifiers differ from its first form, which 0.5.0 always pays twice.
+
+### Leads that nobody has run
+
+- A hung or S3 cold store under the gateway's lookup of aliases, and an `indeterminate` answer to it.
+- Corrupted or slow parts of the settlement totals in a state sync, costly manifests, and a dealer that cheats one slow reviewer.
+- With a round trip of 2.2 s, two restarted validators were nine slots behind and reported `halted` at the end of KB70's script.
+- `statement` does not notice a saved anchor that contradicts its proof; `verify` does.
+- The Rust client's own API, systemd, a full index, and the watermark on S3.
