@@ -959,8 +959,9 @@ fn any_of_many_similar_payments_may_lose_its_uetr() {
     });
 }
 
-/// KB1066. The forms have one UETR and two dates, the first of which has expired. That is replayed every four hours.
-fn check_expired_form(replay_count: usize) {
+/// KB1066. The forms have one UETR and two dates, the first of which has expired. `delay_ms` precedes the
+/// correction, and the first replay.
+fn check_expired_form(delay_ms: u64) {
     check_seeds(Faults::default(), |model| {
         (model.is_dated, model.max_delay_ms) = (true, 0);
         model.payments = vec![build_recurring_payment(1)];
@@ -969,15 +970,17 @@ fn check_expired_form(replay_count: usize) {
         let message = build_message(false, std::slice::from_ref(&expired));
         let id = derive_id(&message.transactions[0], |_| true).unwrap();
         model.ledger.insert(id, IdUse::Expiry);
-        let is_resend: bool = model.generator.random();
+        let is_resend = delay_ms == 0 && model.generator.random();
         if !is_resend {
             assert_eq!(
                 model.decide_form(0, &expired, false),
                 Err(ReasonCode::InvalidDate)
             );
         }
+        model.start_ms += delay_ms;
         assert_eq!(model.decide_form(0, &corrected, false), Ok(0));
-        for _ in 0..replay_count {
+        model.start_ms += delay_ms;
+        for _ in 0..8 {
             assert_eq!(model.decide_form(0, &expired, false).is_ok(), is_resend);
             model.start_ms += 4 * HOUR_MS;
         }
@@ -986,13 +989,13 @@ fn check_expired_form(replay_count: usize) {
 
 #[test]
 fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
-    check_expired_form(8);
+    check_expired_form(0);
 }
 
 #[test]
 #[should_panic = "seed"]
 fn an_expired_form_keeps_its_status_after_its_claims_have_expired() {
-    check_expired_form(20);
+    check_expired_form(24 * HOUR_MS);
 }
 
 /// Returns a model with `return_count` returns of 1, all of one payment of `original_amount_minor`.
