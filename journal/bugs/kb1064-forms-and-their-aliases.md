@@ -28,7 +28,15 @@ A form without a UETR whose id was used before an equal payment is `PDNG` too, u
 | `ACSC` for a form without a claim from before its id's rejection | KB1077. It also needed a second pass over all sequences, which is deleted |
 | Use the id with a cancellation or a transfer of zero | Not built, for the reasons in KB836 |
 
-**Remains.** An absence has no proof. If all validators that answer lag or lie, an alias is missed, as if the resend had first arrived then. The model's lookups of aliases can fail, but are never outdated.
+## KB1080: the lookup of an absence
+
+A third model tester found two faults of the ordinary lookup, which the second fix used. It took an isolated validator's `unknown` once the others had failed, and a resend was paid again. With at most `f + 1` listed, one frozen validator added 2 s to every payment.
+`lookup/absence.rs` now needs `f + 1` answers, or those of all that are listed. After 0.6 s, one validator that proves a new block suffices, as the failover promise requires. Test: `an_absence_needs_a_validator_that_is_not_cut_off`.
+
+## What remains
+
+- An absence has no proof. An alias is missed if all those answers lag or lie, or if a faulty validator answers while the others take over 0.6 s. The model's lookups of aliases can fail, but are never outdated.
+- If the payment that has used the `TxId` as its id also has the resend's date, amount, accounts and `EndToEndId`, the resend takes that claim for its own, and gets `AM05`. A claim states no values. Passing it would need a comparison before every resend's first claim, which was not built. The expected failure is `test_a_resend_is_not_rejected_after_a_similar_payment_has_used_its_reference`.
 
 ## Tests
 
@@ -44,4 +52,4 @@ Concurrent messages share one lookup every 10 ms. `measure_load` at 1,000 a seco
 | With one claim | 427, 435, 414 | 441, 430, 418 | 1.14, 1.11, 1.09 | 1.50, 1.43, 1.48 |
 | Without claims | 171, 183, 176 | 196, 193, 201 | 1.10, 1.33, 1.36 | 1.61, 1.64, 1.66 |
 
-On a real network, a payment without claims also waits for the answers of `f + 1` validators, or of all that are listed. If at most `f + 1` are listed and one is frozen, each payment waits for that one's lookup timeout of about 2 s; this is from the code. Rates above 1,000 a second were not measured again.
+On a real network, a payment without claims also waits for the answers of `f + 1` validators, or of all that are listed. If at most `f + 1` are listed and one is frozen, each payment waits 0.6 s for the lookup. The table precedes KB1080. Rates above 1,000 a second were not measured again.

@@ -6,3 +6,4 @@
 - **Open.** pacs.004.001.12 is a new message definition. `pyiso20022`, the grammar's source, lacks it, and a creditor's 0.5.0 would deliver such a return without any details, whereas status 400 is true. The schemas of the 16 that are not compared were not at hand.
 - **Tests.** `a_valid_value_is_respelled_for_every_gateway`, `kb553_mixed_content_is_accepted`, and the expected failure `kb553_version_12_of_a_return_is_accepted`.
 - **Cost.** None: only a value that fails the validation is respelled.
+- **Also open,** found by the fuzzer: a namespace that its escapes take over 256 bytes gets `FF01`, since every release limits it before resolving them. See `a_long_namespace_that_needs_escapes_is_encoded`.

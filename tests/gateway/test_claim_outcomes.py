@@ -39,7 +39,9 @@ def test_a_corrected_payment_is_not_paid_again_in_another_version(network: Netwo
 
 
 @pytest.mark.parametrize("path", ["/payments", "/cancellations"])
-def test_a_resend_is_not_rejected_after_another_payment_has_used_its_reference(shared_network: Network, path: str) -> None:
+def test_a_resend_is_not_rejected_after_another_payment_has_used_its_reference(
+    shared_network: Network, path: str
+) -> None:
     """KB1064."""
     gateway, reference = shared_network.gateways[0], generate_uetr()[:8]
     send_each(gateway, write_transfer(None, reference, date=get_date(-1), amount="7.00"), path=path)
@@ -168,3 +170,10 @@ def test_a_status_request_without_the_uetr_does_not_reject_a_paid_payment(shared
     assert send_each(gateway, write_transfer(uetr, uetr[:8])) == [PAID]
     request = build_pacs028(ORIGINAL_GROUP + wrap_text("OrgnlTxId", uetr[:8]))
     assert_result(post_message(gateway.url, request), ["PDNG NARR"], ["RJCT DS02"])
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB1064: it takes the other payment's claim for its own")
+def test_a_resend_is_not_rejected_after_a_similar_payment_has_used_its_reference(shared_network: Network) -> None:
+    gateway, uetr = shared_network.gateways[0], generate_uetr()
+    assert send_each(gateway, write_transfer(None, uetr[:8], name="A"), write_transfer(uetr, uetr[:8])) == [PAID] * 2
+    assert_result(send_each(gateway, write_transfer(None, uetr[:8])), ["PDNG NARR"], ["RJCT AM05"])

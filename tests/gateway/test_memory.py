@@ -87,7 +87,8 @@ def test_the_memory_of_returns_that_share_one_identifier_is_linear(network: Netw
     assert gateway.read_peak_memory_bytes() < MAX_MEMORY_BYTES * count // 10_000
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="KB1072: each message reads all claims of its payment")
+# It is not strict, since how many messages are open at once depends on the machine.
+@pytest.mark.xfail(strict=False, raises=KnownBugError, reason="KB1072: each message reads all claims of its payment")
 def test_thousands_of_single_returns_of_one_payment_are_paid_together(network: Network) -> None:
     """The bound on the memory holds."""
     gateway, uetr, count = network.add_gateway(0), generate_uetr(), 4_000

@@ -2,7 +2,6 @@
 //! before anything is sent.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use delmora_client::{LookupKey, PaymentResult, PaymentStatus};
@@ -30,9 +29,9 @@ const CURRENCY_PREFIXES: [&str; 7] = ["R", "r", "RM", "Rs", "Rp", "kr", "Kr"];
 /// A tool converts all cells of a form, so this many rows, evenly spaced, reveal it.
 const SAMPLE_ROW_COUNT: usize = 32;
 const MAX_LISTED_ERROR_COUNT: usize = 20;
-/// A cancellation can be urgent, so it reads this many transfers of a statement, for at most this long.
+/// A cancellation can be urgent, so it reads this many transfers of a statement, for at most a part of `read_timeout`.
 const MAX_SEARCHED_TRANSFER_COUNT: u64 = 100_000;
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+const SEARCH_TIMEOUT_DIVISOR: u32 = 6;
 
 /// Returns the payments that the validators find under `keys`, or under their renewals and retries.
 async fn find_payments(
@@ -193,7 +192,8 @@ async fn search_dated_ids(
         anyhow::Ok(())
     };
     // No failure prevents the cancellation, which is true of the id that it names.
-    _ = tokio::time::timeout(SEARCH_TIMEOUT, search_statements).await;
+    let timeout = network.client_config.read_timeout / SEARCH_TIMEOUT_DIVISOR;
+    _ = tokio::time::timeout(timeout, search_statements).await;
     paid_keys
 }
 

@@ -1,5 +1,6 @@
 //! Verified lookups of transfers by key.
 
+pub(crate) mod absence;
 pub(crate) mod confirmation;
 pub(crate) mod parts;
 mod prefetch;

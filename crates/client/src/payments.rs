@@ -2,14 +2,18 @@
 
 use std::collections::BTreeSet;
 
+use delmora_types::api::MAX_KEYS_PER_LOOKUP;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     IdKind, MemberId, Parameters, SigningKey, ToSigningKey, Transfer, TransferBody, TransferKey,
 };
+use futures_util::future::join_all;
 
 use self::chain::Operation;
 use self::run::Run;
 pub(crate) use self::walk::Walk;
+use crate::id_state::IdState;
+use crate::lookup::absence::look_up_absences;
 use crate::signing::sign_without_blocking;
 use crate::{
     Client, Error, Finality, Lookup, LookupKey, MigrationProgress, Payment, PaymentResult,
@@ -272,6 +276,26 @@ impl Client {
         Ok(Vec::from_iter(uses.into_iter().map(|id_use| {
             id_use.map(|id_use| (id_use.transfer, *id_use.finality))
         })))
+    }
+
+    /// Like [`Self::look_up_markers`], for a caller that acts on `None`. That needs the answers of `f + 1` validators,
+    /// or of all that are listed, or after 0.6 s that of one which proves a new block.
+    ///
+    /// # Errors
+    /// [`Error::Indeterminate`] without such answers.
+    pub async fn confirm_markers(
+        &self,
+        keys: &[TransferKey],
+    ) -> Result<Vec<Option<(Transfer, Finality)>>, Error> {
+        let keys = Vec::from_iter(keys.iter().map(|key| LookupKey::from(*key)));
+        let look_up_chunk = |keys| look_up_absences(&self.get_identity().pool, keys);
+        let chunks = join_all(keys.chunks(MAX_KEYS_PER_LOOKUP).map(look_up_chunk)).await;
+        let convert_state = |state| match state {
+            IdState::Used(id_use) => Ok(Some((id_use.transfer, *id_use.finality))),
+            IdState::Indeterminate(reason) => Err(Error::Indeterminate { reason }),
+            _ => Ok(None),
+        };
+        chunks.into_iter().flatten().map(convert_state).collect()
     }
 
     /// Imports the ids that `member` used before protocol version 4, after which the ledger accepts its

@@ -126,3 +126,19 @@ impl GatewayConfig {
         Duration::from_millis(self.payment_timeout_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// KB529.
+    #[test]
+    fn only_the_own_user_is_allowed_by_default() {
+        let text = "client_config_file = 'b'\ndecryption_key_files = ['k']\nlisten = '127.0.0.1:0'";
+        let config: GatewayConfig = toml::from_str(text).unwrap();
+        let own_id = rustix::process::geteuid().as_raw();
+        for user_id in [0, own_id, own_id + 1, 65_534] {
+            assert_eq!(config.is_user_allowed(user_id), user_id == own_id);
+        }
+    }
+}

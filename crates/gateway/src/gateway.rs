@@ -19,7 +19,6 @@ use crate::date_markers::IdKinds;
 use crate::details::{DetailsError, KeyRing};
 use crate::directory::Directory;
 use crate::open_bytes::MAX_OPEN_BYTES;
-use crate::payments::MAX_OPEN_LOOKUP_COUNT;
 use crate::payments::alias_lookups::AliasLookups;
 use crate::payments::detached::DetachedPayments;
 use crate::payments::open_claims::OpenClaims;
@@ -31,6 +30,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// Each holds up to 3 MB.
 pub(crate) const MAX_READER_COUNT: usize = 64;
+/// The ids and markers that all messages look up at once. Each result has a receipt of a few kB.
+pub(crate) const MAX_OPEN_LOOKUP_COUNT: usize = 32_768;
 
 /// The start and the result of the last run of a request that concurrent callers share.
 #[derive(Default)]

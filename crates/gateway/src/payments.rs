@@ -25,7 +25,6 @@ use self::comparison::{Comparison, IdUse};
 use self::detached::ResendKey;
 pub(crate) use self::plan::Plan;
 use self::plan::{CANCELLATION_TIMEOUT, Cancellation, OpenMessage, RETRY_DELAY};
-pub(crate) use self::predecessors::MAX_OPEN_LOOKUP_COUNT;
 use self::predecessors::OpenCandidates;
 use crate::details::DetailsError;
 use crate::directory::Directory;

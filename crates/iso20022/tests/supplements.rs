@@ -223,3 +223,12 @@ fn mixed_content_reaches_the_creditor_in_its_order() {
             .is_some()
     );
 }
+
+/// KB553. Release 0.5.0 limits a namespace before it resolves the escapes that the details add.
+#[test]
+#[should_panic = "the namespace has no compact form"]
+fn a_long_namespace_that_needs_escapes_is_encoded() {
+    let content = format!(r#"<a xmlns="urn:{}"></a>"#, "'".repeat(100));
+    let message = parse_valid(&build_xml("", &content, 1));
+    encode_document(message.get_document(), &[], 4_096).expect("the namespace has no compact form");
+}

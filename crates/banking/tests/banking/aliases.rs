@@ -142,9 +142,11 @@ async fn a_reference_that_is_paid_under_its_dated_id_is_not_cancelled() {
 
 /// Returns whether `cancel` reports a reference as cancelled that is paid under the dated id of another date.
 async fn is_paid_reference_cancelled(has_history: bool) -> bool {
-    let fixture = Fixture::start().await;
+    let mut fixture = Fixture::start().await;
     pay_under_dated_id(&fixture, "INV-1").await;
-    if !has_history {
+    if has_history {
+        fixture.network.client_config.read_timeout *= 20;
+    } else {
         let behavior = Behavior::MissingHistory(fixture.mock.get_finalized_slot());
         (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
     }

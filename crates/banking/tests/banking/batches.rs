@@ -419,7 +419,7 @@ async fn a_new_name_is_paid_after_the_switch_without_an_explicit_migration() {
 /// KB1061. The switch is nine windows old, and the validators have only the last of them.
 #[tokio::test]
 async fn a_new_name_needs_no_history_long_after_the_switch() {
-    let mut fixture = Fixture::connect_mock(
+    let fixture = Fixture::connect_mock(
         MockNetwork::start_version_3(4, convert_age_to_ms(10), convert_age_to_ms(90)).await,
     );
     fixture.pay_text(&format!("{HEADER}A,1,1,EUR\n"), 90).await;
@@ -430,7 +430,6 @@ async fn a_new_name_needs_no_history_long_after_the_switch() {
     migrate_member(&fixture.network, MemberId(0)).await.unwrap();
     (0..4)
         .for_each(|index| (fixture.mock).set_behavior(index, Behavior::MissingHistory(first_slot)));
-    fixture.network.client_config.read_timeout = Duration::from_secs(5);
     assert_counts(
         fixture.submit_text(&format_batch(&[2]), 0).await,
         &[(Finalized, 1)],

@@ -357,8 +357,8 @@ async fn a_signed_renewal_reports_a_retry_of_release_0_5_0() {
     let client = fixture.network.start_client().unwrap();
     let result = client.submit_transfer(sign_id(&fixture, renewal_id)).await;
     assert!(
-        !matches!(result, Ok(Resolution::LimitExceeded(_))),
-        "a paid payment is refused"
+        matches!(result, Err(Error::Indeterminate { .. })),
+        "a paid payment is not open: {result:?}"
     );
 }
 
@@ -472,4 +472,29 @@ async fn a_reused_id_in_a_row_whose_date_has_not_come_stops_its_file() {
     let summary = submit_rows(&fixture.network, &rows, None, fixture.create_writer()).await;
     assert_counts(summary, &[(Conflict, 1), (NotSent, 2)]);
     assert_eq!(fixture.list_paid_amounts().await, [5]);
+}
+
+/// KB1080.
+#[tokio::test]
+async fn an_absence_needs_a_validator_that_is_not_cut_off() {
+    let mut fixture = Fixture::start().await;
+    let cut_off = Behavior::CutOff(fixture.mock.get_finalized_slot());
+    let transfer = sign_id(&fixture, [1; 16]);
+    let key = transfer.as_ref().get_key();
+    fixture.mock.finalize_transfers(&[transfer]).await;
+    let keys = [key, TransferKey { id: [2; 16], ..key }];
+    for behavior in [Behavior::Honest, cut_off] {
+        fixture.mock.set_behavior(0, behavior);
+        (1..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::Unavailable));
+        if behavior == cut_off {
+            fixture.network.set_timeout(Duration::from_secs(1));
+        }
+        let client = fixture.network.start_client().unwrap();
+        let result = client.confirm_markers(&keys).await;
+        let are_used = result.map(|uses| Vec::from_iter(uses.iter().map(Option::is_some)));
+        assert_eq!(
+            are_used.ok(),
+            (behavior != cut_off).then(|| vec![true, false])
+        );
+    }
 }

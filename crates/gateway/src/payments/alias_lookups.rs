@@ -28,7 +28,7 @@ type Batch = (Vec<TransferKey>, SharedResult);
 pub(crate) struct AliasLookups(Arc<Mutex<Option<Batch>>>);
 
 async fn look_up_keys(client: Client, keys: Vec<TransferKey>) -> LookupResult {
-    let uses = client.look_up_markers(&keys).await?;
+    let uses = client.confirm_markers(&keys).await?;
     let outcomes = keys.into_iter().zip(uses).filter_map(|(key, id_use)| {
         id_use.map(|(transfer, finality)| (key, ClaimOutcome::from_use(&transfer, finality.slot)))
     });

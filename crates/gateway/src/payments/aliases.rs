@@ -1,17 +1,30 @@
 //! Reads the *aliases* of ids: markers that name the id that was paid instead.
 
 use delmora_client::{Error, Lookup};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{IdKind, TransferKey};
 use futures_util::future::join_all;
 use uuid::Uuid;
 
 use super::claims::{ClaimMarker, Claimant, Id, Sequence};
 use super::comparison::IdUse;
+use super::open_claims::ClaimResult;
 use super::plan::OpenMessage;
 use crate::gateway::Gateway;
 use crate::statuses::report_pending;
 
 impl Gateway {
+    /// See [`super::open_claims::OpenClaims::submit_claim`].
+    pub(super) fn submit_claim(
+        &self,
+        marker: ClaimMarker,
+    ) -> (Id, impl Future<Output = ClaimResult> + use<>) {
+        let directory = self.get_directory();
+        let parameters = directory.configuration.get_parameters();
+        let body = marker.build_body(self.member, parameters, get_unix_time_ms());
+        (self.open_claims).submit_claim(&self.client, &self.secret_key, &body, marker.claimant)
+    }
+
     /// Returns, for each of the rejected `ids`, why its payment may be paid all the same.
     pub(crate) async fn explain_rejected_ids(
         &self,
@@ -21,7 +34,7 @@ impl Gateway {
             (ids.iter()).flat_map(|id| [Sequence::for_alias(*id), Sequence::for_abandonment(*id)]);
         let keys =
             Vec::from_iter(sequences.map(|sequence| self.build_key(sequence.derive_marker_id(0))));
-        let uses = self.client.look_up_markers(&keys).await?;
+        let uses = self.client.confirm_markers(&keys).await?;
         Ok(Vec::from_iter(ids.iter().zip(uses.chunks(2)).map(|(id, uses)| {
             let alias = (uses[0].as_ref()).and_then(|(transfer, _)| Claimant::from_marker(transfer));
             match alias.filter(|alias| alias.id != *id) {

@@ -34,7 +34,7 @@ const MAX_DISTINCT_COUNT: usize = 3;
 const MIN_CHECKED_RETURN_COUNT: usize = 2;
 
 /// The aliases of one id, which is a recurring reference if it has several.
-const MAX_ALIAS_COUNT: usize = 4;
+pub(super) const MAX_ALIAS_COUNT: usize = 4;
 
 /// The form in the alias of a transaction that has not had the status of the paid id.
 const UNCONFIRMED_FORM: Form = [[1; 6]; 2];
@@ -151,7 +151,7 @@ fn format_id(id: Id) -> impl std::fmt::Display {
     Uuid::from_bytes(id).simple()
 }
 
-fn report_possible_resend(paid_id: Id) -> Status {
+pub(super) fn report_possible_resend(paid_id: Id) -> Status {
     report_pending(format!(
         "the id {} has paid equal values, and this may be its resend, or an attempt that it has replaced; book that payment once, and give a distinct one new identifiers",
         format_id(paid_id)

@@ -17,7 +17,9 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::candidate::{Candidate, ComparedPayment, Decision, Requests};
+use super::candidate::{
+    Candidate, ComparedPayment, Decision, MAX_ALIAS_COUNT, Requests, report_possible_resend,
+};
 use super::claim_rounds::{ClaimRounds, Round};
 use super::claims::{ClaimClock, ClaimContext, ClaimMarker, Claimant, Id, Sequence};
 use super::comparison::{Comparison, compare_payment};
@@ -400,6 +402,23 @@ impl Model {
         self.faults.has_errors && self.generator.random_bool(0.2)
     }
 
+    /// `PDNG` needs an id without a free alias, or one that was used before `payment` was paid under another.
+    fn check_open_status(&self, id: Id, payment: usize, status: &Status) {
+        if (self.find_marker(&Sequence::for_alias(id), MAX_ALIAS_COUNT - 1)).is_some() {
+            return;
+        }
+        let is_payment = |(_, id_use): &(&Id, &IdUse)| matches!(id_use, IdUse::Payment((number, index)) if self.requests[*number].payments[*index] == payment);
+        let (paid_id, _) =
+            (self.ledger.iter().find(is_payment)).expect("PDNG for an unpaid payment");
+        assert_eq!(*status, report_possible_resend(*paid_id));
+        assert!(
+            self.slots
+                .get(&id)
+                .is_some_and(|slot| *slot < self.slots[paid_id]),
+            "PDNG for a free id"
+        );
+    }
+
     fn apply_decision(&mut self, form: FormIndex, candidate: Candidate, decision: Decision) {
         let (id, payment) = (candidate.id, self.requests[form.0].payments[form.1]);
         let (id, reason) = match decision {
@@ -421,11 +440,7 @@ impl Model {
                 (paid_id, None)
             }
             Decision::Uncompared(status) => {
-                let has_aliases = self.find_marker(&Sequence::for_alias(id), 1).is_some();
-                assert!(
-                    self.ledger.contains_key(&id) || has_aliases,
-                    "{status:?} for an unused id"
-                );
+                self.check_open_status(id, payment, &status);
                 (id, Some(Reason::new(OPEN_CODE, "it may be a resend")))
             }
         };
@@ -763,7 +778,10 @@ impl Model {
 fn check_seeds(faults: Faults, check_model: impl Fn(&mut Model) + RefUnwindSafe) {
     for seed in 0..SEED_COUNT {
         let result = std::panic::catch_unwind(|| check_model(&mut Model::new(seed, faults)));
-        assert!(result.is_ok(), "seed {seed} with {faults:?}");
+        if let Err(cause) = result {
+            println!("seed {seed} with {faults:?}");
+            std::panic::resume_unwind(cause);
+        }
     }
 }
 
@@ -965,6 +983,8 @@ fn check_expired_form(delay_ms: u64) {
     check_seeds(Faults::default(), |model| {
         (model.is_dated, model.max_delay_ms) = (true, 0);
         model.payments = vec![build_recurring_payment(1)];
+        // The claim of a reference would have expired with its date.
+        model.payments[0].has_transaction_id = false;
         let corrected = model.write_form(0, true);
         let expired = corrected.replace(&DATES[0].to_string(), &DATES[1].to_string());
         let message = build_message(false, std::slice::from_ref(&expired));
@@ -981,7 +1001,11 @@ fn check_expired_form(delay_ms: u64) {
         assert_eq!(model.decide_form(0, &corrected, false), Ok(0));
         model.start_ms += delay_ms;
         for _ in 0..8 {
-            assert_eq!(model.decide_form(0, &expired, false).is_ok(), is_resend);
+            assert_eq!(
+                model.decide_form(0, &expired, false).is_ok(),
+                is_resend,
+                "the status has changed"
+            );
             model.start_ms += 4 * HOUR_MS;
         }
     });
@@ -993,7 +1017,7 @@ fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
 }
 
 #[test]
-#[should_panic = "seed"]
+#[should_panic = "the status has changed"]
 fn an_expired_form_keeps_its_status_after_its_claims_have_expired() {
     check_expired_form(24 * HOUR_MS);
 }

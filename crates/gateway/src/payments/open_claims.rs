@@ -6,17 +6,15 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use delmora_client::{Client, Error, Resolution};
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{SigningKey, Slot, TransferBody};
 use futures_util::FutureExt;
 use futures_util::future::{Either, Shared, ready};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::claims::{ClaimMarker, Claimant, ClaimedAmount, Id};
+use super::claims::{Claimant, ClaimedAmount, Id};
 use super::ledger_view::ClaimOutcome;
 use super::recent::RecentMap;
-use crate::gateway::Gateway;
 
 pub(super) type ClaimResult = Result<ClaimOutcome, Error>;
 type SharedResult = Shared<oneshot::Receiver<ClaimResult>>;
@@ -85,7 +83,7 @@ impl OpenClaims {
 
     /// Queues `marker`, the claim of `own`, unless another with its id is open or has recently won. Returns the id
     /// of the payment of that claim, and the outcome of the marker's id.
-    fn submit_claim(
+    pub(super) fn submit_claim(
         &self,
         client: &Client,
         secret_key: &SigningKey,
@@ -125,18 +123,5 @@ impl OpenClaims {
         }
         let result = receiver.map(|result| result.unwrap_or(Err(Error::Closed)));
         (payment_id, Either::Right(result))
-    }
-}
-
-impl Gateway {
-    /// See [`OpenClaims::submit_claim`].
-    pub(super) fn submit_claim(
-        &self,
-        marker: ClaimMarker,
-    ) -> (Id, impl Future<Output = ClaimResult> + use<>) {
-        let directory = self.get_directory();
-        let parameters = directory.configuration.get_parameters();
-        let body = marker.build_body(self.member, parameters, get_unix_time_ms());
-        (self.open_claims).submit_claim(&self.client, &self.secret_key, &body, marker.claimant)
     }
 }

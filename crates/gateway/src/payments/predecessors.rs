@@ -13,6 +13,7 @@ use super::ledger_view::{ClaimOutcome, LedgerView, PaymentOutcome};
 use super::open_claims::is_refusal;
 use super::plan::{CANCELLATION_TIMEOUT, OpenMessage, Plan, RETRY_DELAY};
 use crate::details::get_amount;
+use crate::gateway::MAX_OPEN_LOOKUP_COUNT;
 use crate::statuses::report_pending;
 use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 
@@ -20,9 +21,6 @@ use crate::work::{MAX_INLINE_ITEM_COUNT, run_work};
 const OUTCOME_BYTES: usize = 250;
 /// The outcomes that the reservation of a transaction covers.
 const RESERVED_OUTCOME_COUNT: usize = 8;
-
-/// The ids and markers that all messages look up at once. Each result has a receipt of a few kB.
-pub(crate) const MAX_OPEN_LOOKUP_COUNT: usize = 32_768;
 
 /// The candidates of a message, between its rounds.
 pub(super) struct OpenCandidates {
