@@ -52,4 +52,4 @@ Concurrent messages share one lookup every 10 ms. `measure_load` at 1,000 a seco
 | With one claim | 427, 435, 414 | 441, 430, 418 | 1.14, 1.11, 1.09 | 1.50, 1.43, 1.48 |
 | Without claims | 171, 183, 176 | 196, 193, 201 | 1.10, 1.33, 1.36 | 1.61, 1.64, 1.66 |
 
-On a real network, a payment without claims also waits for the answers of `f + 1` validators, or of all that are listed. If at most `f + 1` are listed and one is frozen, each payment waits 0.6 s for the lookup. The table precedes KB1080. Rates above 1,000 a second were not measured again.
+On a real network, a payment without claims also waits for the answers of `f + 1` validators, or of all that are listed. If at most `f + 1` are listed and one is frozen, each payment waits 0.6 s for the lookup: the median was 0.78 s in one run of a tester's script. The table precedes KB1080. Rates above 1,000 a second were not measured again.
