@@ -33,6 +33,8 @@ A form without a UETR whose id was used before an equal payment is `PDNG` too, u
 A third model tester found two faults of the ordinary lookup, which the second fix used. It took an isolated validator's `unknown` once the others had failed, and a resend was paid again. With at most `f + 1` listed, one frozen validator added 2 s to every payment.
 `lookup/absence.rs` now needs `f + 1` answers, or those of all that are listed. After 0.6 s, one validator that proves a new block suffices, as the failover promise requires. Test: `an_absence_needs_a_validator_that_is_not_cut_off`.
 
+**KB1081.** That tester also showed that one alias in an unreachable cold store held or failed the lookup that all messages share, so new payments got `AB03`. A message now asks by itself once that lookup has failed or taken 1 s. Test: `a_message_outlasts_a_shared_lookup_that_fails_or_hangs`. The other transactions of the replay's own message stay `PDNG`.
+
 ## What remains
 
 - An absence has no proof. An alias is missed if all those answers lag or lie, or if a faulty validator answers while the others take over 0.6 s. The model's lookups of aliases can fail, but are never outdated.

@@ -269,7 +269,7 @@ impl OpenMessage {
         let alias_lookup = (!alias_keys.is_empty()).then(|| {
             gateway
                 .alias_lookups
-                .queue_keys(&gateway.client, &alias_keys)
+                .look_up_aliases(&gateway.client, &alias_keys)
         });
         let mut has_progress = false;
         if lookup_count > 0 {
