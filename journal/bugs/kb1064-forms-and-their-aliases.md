@@ -31,13 +31,14 @@ A form without a UETR whose id was used before an equal payment is `PDNG` too, u
 ## KB1080: the lookup of an absence
 
 A third model tester found two faults of the ordinary lookup, which the second fix used. It took an isolated validator's `unknown` once the others had failed, and a resend was paid again. With at most `f + 1` listed, one frozen validator added 2 s to every payment.
-`lookup/absence.rs` now needs `f + 1` answers, or those of all that are listed. After 0.6 s, one validator that proves a new block suffices, as the failover promise requires. Test: `an_absence_needs_a_validator_that_is_not_cut_off`.
+`lookup/absence.rs` now needs `f + 1` answers, or those of all that are listed. After a wait, one validator that proves a new block suffices, as the failover promise requires. That is 0.6 s, or 10 s if over `2f` are listed: with 0.6 s for all, a faulty validator still hid an alias while the links to the others were reset for 3 s.
+Tests: `an_absence_needs_a_validator_that_is_not_cut_off`, `a_false_absence_does_not_count_during_a_short_outage_of_the_others`. The tester's scripts showed the failures, since the earlier builds lack that function.
 
 **KB1081.** That tester also showed that one alias in an unreachable cold store held or failed the lookup that all messages share, so new payments got `AB03`. A message now asks by itself once that lookup has failed or taken 1 s. Test: `a_message_outlasts_a_shared_lookup_that_fails_or_hangs`. The other transactions of the replay's own message stay `PDNG`.
 
 ## What remains
 
-- An absence has no proof. An alias is missed if all those answers lag or lie, or if a faulty validator answers while the others take over 0.6 s. The model's lookups of aliases can fail, but are never outdated.
+- An absence has no proof. An alias is missed if all those answers lag or lie, or if a faulty validator answers while the others take longer than that wait. The model's lookups of aliases can fail, but are never outdated.
 - If the payment that has used the `TxId` as its id also has the resend's date, amount, accounts and `EndToEndId`, the resend takes that claim for its own, and gets `AM05`. A claim states no values. Passing it would need a comparison before every resend's first claim, which was not built. The expected failure is `test_a_resend_is_not_rejected_after_a_similar_payment_has_used_its_reference`.
 
 ## Tests

@@ -279,7 +279,7 @@ impl Client {
     }
 
     /// Like [`Self::look_up_markers`], for a caller that acts on `None`. That needs the answers of `f + 1` validators,
-    /// or of all that are listed, or after 0.6 s that of one which proves a new block.
+    /// or of all that are listed, or else that of one which proves a new block: after 10 s, or 0.6 s if at most `2f` are listed.
     ///
     /// # Errors
     /// [`Error::Indeterminate`] without such answers.

@@ -498,3 +498,22 @@ async fn an_absence_needs_a_validator_that_is_not_cut_off() {
         );
     }
 }
+
+/// KB1080.
+#[tokio::test]
+async fn a_false_absence_does_not_count_during_a_short_outage_of_the_others() {
+    let fixture = Fixture::start().await;
+    let transfer = sign_id(&fixture, [1; 16]);
+    let keys = [transfer.as_ref().get_key()];
+    fixture.mock.finalize_transfers(&[transfer]).await;
+    (fixture.mock).set_behavior(0, Behavior::FixedStatus(TransferStatus::Unknown));
+    let set_others = |behavior| (1..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
+    set_others(Behavior::Unavailable);
+    let end_outage = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        set_others(Behavior::Honest);
+    };
+    let client = fixture.network.start_client().unwrap();
+    let (uses, ()) = tokio::join!(client.confirm_markers(&keys), end_outage);
+    assert!(uses.unwrap()[0].is_some());
+}

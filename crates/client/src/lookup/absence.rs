@@ -21,17 +21,30 @@ use crate::pool::Pool;
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long after that a distant validator can still refute the one that has proved a new block.
 const REFUTATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same if over `2f` are listed. More than `f` are then missing, so the cause is probably the client's network.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns the state of each of `keys`, which is `Indeterminate` if neither a use nor an absence is established.
 pub(crate) async fn look_up_absences(pool: &Pool, keys: &[LookupKey]) -> Vec<IdState> {
     pool.synchronize_configuration().await;
     let (first, required_count) = (pool.get_read_endpoint(), pool.count_required_refusals());
-    let spare_count = (pool.verifier.get_configuration().get_max_faults()).div_ceil(2);
+    let max_faults = pool.verifier.get_configuration().get_max_faults();
+    let spare_count = max_faults.div_ceil(2);
+    let refutation_timeout = match pool.connections.len() > 2 * max_faults {
+        true => RECONNECTION_TIMEOUT,
+        false => REFUTATION_TIMEOUT,
+    };
     let ask_endpoint = async |(position, endpoint)| {
         if position >= required_count + spare_count {
             sleep(HEDGE_DELAY).await;
         }
-        request_lookups(pool, endpoint, keys).await
+        loop {
+            match request_lookups(pool, endpoint, keys).await {
+                Ok(answers) => return answers,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
     };
     let endpoints = once(first).chain(pool.list_alternatives(first));
     let mut requests: FuturesUnordered<_> = endpoints.enumerate().map(ask_endpoint).collect();
@@ -40,7 +53,7 @@ pub(crate) async fn look_up_absences(pool: &Pool, keys: &[LookupKey]) -> Vec<IdS
         let confirmer = Confirmer::default();
         tokio::join!(
             confirmer.confirm_unused(pool, keys, 1),
-            sleep(REFUTATION_TIMEOUT)
+            sleep(refutation_timeout)
         )
         .0
     });
@@ -50,8 +63,8 @@ pub(crate) async fn look_up_absences(pool: &Pool, keys: &[LookupKey]) -> Vec<IdS
     {
         tokio::select! {
             biased;
-            Some(result) = requests.next() => {
-                for (index, answer) in result.into_iter().flatten().enumerate() {
+            Some(answers) = requests.next() => {
+                for (index, answer) in answers.into_iter().enumerate() {
                     counts[index] += usize::from(!matches!(answer, IdState::Indeterminate(_)));
                     if answer.is_proved() {
                         states[index].merge_state(answer);
