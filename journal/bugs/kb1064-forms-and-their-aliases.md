@@ -34,7 +34,7 @@ A third model tester found two faults of the ordinary lookup, which the second f
 `lookup/absence.rs` now needs `f + 1` answers, or those of all that are listed. After a wait, one validator that proves a new block suffices, as the failover promise requires. That is 0.6 s, or 10 s if over `2f` are listed: with 0.6 s for all, a faulty validator still hid an alias while the links to the others were reset for 3 s.
 Tests: `an_absence_needs_a_validator_that_is_not_cut_off`, `a_false_absence_does_not_count_during_a_short_outage_of_the_others`. The tester's scripts showed the failures, since the earlier builds lack that function.
 
-**KB1081.** That tester also showed that one alias in an unreachable cold store held or failed the lookup that all messages share, so new payments got `AB03`. A message now asks by itself once that lookup has failed or taken 1 s. Test: `a_message_outlasts_a_shared_lookup_that_fails_or_hangs`. The other transactions of the replay's own message stay `PDNG`.
+**KB1081.** That tester also showed that one alias in an unreachable cold store held or failed the lookup that all messages share, so new payments got `AB03`. A message now asks by itself once that lookup has failed or taken 1 s. Test: `a_message_outlasts_a_shared_lookup_that_fails_or_hangs`. In its script all 800 unrelated payments were then paid at once. The other transactions of the replay's own message can stay `PDNG`, which has no test.
 
 ## What remains
 
