@@ -3,17 +3,22 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
+use std::iter::once;
 
 use anyhow::Result;
 use delmora_types::api::Verdict;
 use delmora_types::{
-    Configuration, MemberId, Parameters, Slot, Transfer, TransferKey, TransferRef,
+    Configuration, Hash, MemberId, Parameters, Slot, Transfer, TransferKey, TransferRef,
 };
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, iter_row_keys, may_be_nested_retry};
 use crate::text::escape_cell;
 use crate::text::normalize_line_endings;
+
+fn is_content(column: &Column) -> bool {
+    !matches!(column, Column::ExpiresAtMs | Column::Id)
+}
 
 /// Yields each of `columns` that differs, with its value in the file and in the ledger.
 ///
@@ -24,7 +29,7 @@ pub(crate) fn iter_differences<'a>(
     in_ledger: TransferRef<'a>,
 ) -> impl Iterator<Item = (Column, Cow<'a, str>, Cow<'a, str>)> {
     columns
-        .filter(|column| !matches!(column, Column::ExpiresAtMs | Column::Id))
+        .filter(is_content)
         .map(move |column| {
             (
                 column,
@@ -64,13 +69,26 @@ pub(crate) fn get_amount(transfer: TransferRef<'_>) -> Amount {
     )
 }
 
-/// The transfers without a row that have the [`Amount`] of some rows, and no more than those.
+/// An [`Amount`], and for a nested retry the [hash](hash_content) of the content, which is that of its row.
+type CandidateKey = (Amount, Option<Hash>);
+
+/// Hashes the values that [`iter_differences`] compares.
+fn hash_content(columns: &[Column], transfer: TransferRef<'_>) -> Hash {
+    let mut bytes = Vec::new();
+    for column in columns.iter().filter(|column| is_content(column)) {
+        let value = column.format_value(transfer);
+        let value = normalize_line_endings(escape_cell(&value));
+        bytes.extend(value.trim().len().to_be_bytes());
+        bytes.extend(value.trim().as_bytes());
+    }
+    Hash::compute(&[&bytes])
+}
+
+/// The transfers without a row that have the [`CandidateKey`] of some rows, and no more than those.
 #[derive(Default)]
 struct Candidates {
     row_count: usize,
-    /// Those that may be nested retries come first.
     transfers: Vec<(Slot, Transfer)>,
-    retry_count: usize,
     /// How many of `transfers` are reported with a row.
     reported_count: usize,
 }
@@ -87,7 +105,7 @@ pub struct Comparison<'a> {
     rows: Vec<Option<&'a Row>>,
     indices_by_key: HashMap<TransferKey, Vec<usize>>,
     /// It is built for the first transfer without a row.
-    candidates_by_amount: Option<BTreeMap<Amount, Candidates>>,
+    candidates_by_amount: Option<BTreeMap<CandidateKey, Candidates>>,
     parameters: Parameters,
     writer: csv::Writer<&'a mut dyn Write>,
     counts: ComparisonCounts,
@@ -225,31 +243,26 @@ impl<'a> Comparison<'a> {
     /// Keeps `transfer` if it may have paid a row as a nested retry, or under a gateway's id for the row's UETR.
     fn add_unmatched_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
         let candidates_by_amount = self.candidates_by_amount.get_or_insert_with(|| {
-            let mut by_amount = BTreeMap::<Amount, Candidates>::new();
-            for row in self.rows.iter().flatten() {
-                let amount = get_amount(row.unsigned.as_ref());
-                by_amount.entry(amount).or_default().row_count += 1;
+            let mut by_amount = BTreeMap::<CandidateKey, Candidates>::new();
+            for row in self.rows.iter().flatten().map(|row| row.unsigned.as_ref()) {
+                for content in [Some(hash_content(&self.columns, row)), None] {
+                    let key = (get_amount(row), content);
+                    by_amount.entry(key).or_default().row_count += 1;
+                }
             }
             by_amount
         });
-        let Some(candidates) = candidates_by_amount.get_mut(&get_amount(transfer)) else {
-            return self.write_extra(slot, transfer);
-        };
-        let transfers = &mut candidates.transfers;
-        transfers.push((slot, transfer.to_transfer()));
-        if may_be_nested_retry(transfer.get_key()) && candidates.retry_count < candidates.row_count
-        {
-            let index = transfers.len() - 1;
-            transfers.swap(candidates.retry_count, index);
-            candidates.retry_count += 1;
+        let retry_content =
+            may_be_nested_retry(transfer.get_key()).then(|| hash_content(&self.columns, transfer));
+        for content in retry_content.map(Some).into_iter().chain([None]) {
+            if let Some(candidates) = candidates_by_amount.get_mut(&(get_amount(transfer), content))
+                && candidates.transfers.len() < candidates.row_count
+            {
+                candidates.transfers.push((slot, transfer.to_transfer()));
+                return Ok(());
+            }
         }
-        match transfers
-            .split_off(transfers.len().min(candidates.row_count))
-            .pop()
-        {
-            Some((slot, transfer)) => self.write_extra(slot, transfer.as_ref()),
-            None => Ok(()),
-        }
+        self.write_extra(slot, transfer)
     }
 
     fn write_extra(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
@@ -259,26 +272,27 @@ impl<'a> Comparison<'a> {
 
     /// `configuration` is the latest, and tells which debtors have a gateway. A row of theirs is not `missing` if
     /// a transfer without a row has its [`Amount`]: that may be its payment, so their ids are `different`.
-    /// For another debtor, that holds for a transfer that may be a nested retry.
+    /// For any debtor, that holds for a transfer with the row's content that may be a nested retry.
     pub(crate) fn finish(mut self, configuration: &Configuration) -> Result<ComparisonCounts> {
         let mut candidates_by_amount = self.candidates_by_amount.take().unwrap_or_default();
         let mut missing_rows = Vec::new();
         for row in Vec::from_iter(self.rows.drain(..).flatten()) {
             let in_file = row.unsigned.as_ref();
             let has_gateway = configuration.has_gateway(in_file.get_debtor_member());
-            let count_transfers = |candidates: &Candidates| match has_gateway {
-                true => candidates.transfers.len(),
-                false => candidates.retry_count,
+            let has_transfers = |key: &CandidateKey| {
+                (candidates_by_amount.get(key)).is_some_and(|other| !other.transfers.is_empty())
             };
-            let Some(candidates) = (candidates_by_amount.get_mut(&get_amount(in_file)))
-                .filter(|candidates| count_transfers(candidates) > 0)
-            else {
+            let key = once(Some(hash_content(&self.columns, in_file)))
+                .chain(has_gateway.then_some(None))
+                .map(|content| (get_amount(in_file), content))
+                .find(has_transfers);
+            let Some(candidates) = key.and_then(|key| candidates_by_amount.get_mut(&key)) else {
                 missing_rows.push(row);
                 continue;
             };
             // With fewer transfers than rows, any of the rows may be the paid one.
             candidates.reported_count =
-                count_transfers(candidates).min(candidates.reported_count + 1);
+                (candidates.transfers.len()).min(candidates.reported_count + 1);
             let (slot, transfer) = &candidates.transfers[candidates.reported_count - 1];
             let [file_value, ledger_value] =
                 [in_file, transfer.as_ref()].map(|transfer| Column::Id.format_value(transfer));

@@ -487,3 +487,20 @@ async fn a_row_that_was_paid_under_the_retry_of_a_retry_is_neither_unpaid_nor_mi
             .contains(&uuid::Uuid::from_bytes(ids[2]).to_string())
     );
 }
+
+/// KB1082.
+#[tokio::test]
+async fn a_retry_with_other_content_is_not_taken_for_an_unpaid_row_of_its_amount() {
+    let (fixture, text, retry_id) = start_with_refused_derived_id(false).await;
+    let retry = sign_id(&fixture, derive_retry_id(&retry_id, 1));
+    fixture.mock.finalize_transfers(&[retry]).await;
+    let lines = text.lines().zip(["remittance", "salary"]);
+    let text = String::from_iter(lines.map(|(line, value)| format!("{line},{value}\n")));
+    let (file, mut output) = (fixture.parse_file(&text, 0, None), Vec::new());
+    let (network, member) = (&fixture.network, MemberId(0));
+    let configuration = network.get_configuration();
+    let comparison = Comparison::new(&configuration, &file, member, false, &mut output);
+    let result = reconcile_member(network, member, Range::default(), comparison.ok()).await;
+    let counts = result.unwrap().comparison.unwrap();
+    assert_eq!((counts.different, counts.missing, counts.extra), (0, 1, 1));
+}
