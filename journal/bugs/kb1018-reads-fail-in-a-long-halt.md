@@ -12,4 +12,4 @@
 In one run of the tester's script, `positions` then exited with 0. `statement` and `blocks` printed all 20 rows and exited with 3, also with a `--to` of the slot before the last. Their error names a validator that is down instead of this cause.
 
 - **Remains.** A read through a slot without a quorum's proof fails, as a receipt of it does, and one without an end is such a read. A restart loses the votes of the whole last window, so a statement or a cycle can then fail if it ends in the last two periods. Validators of release 0.5.0 offer no earlier proof: `a_statement_releases_its_anchored_slots_in_a_halt_without_a_quorum_of_votes` is expected to fail for such a one.
-- **Cost.** Up to two more proofs in a statement that reaches the tip, and one every period for a follower. Each cycle read in such a halt takes up to two more requests.
+- **Cost.** From 30 s into a halt, up to two more proofs in a statement that reaches the tip. Sending them always shortened a gateway's first page, and failed `gateways_read_the_payment_details_of_version_4`. Each cycle read in such a halt takes up to two more requests.

@@ -8,6 +8,7 @@ use delmora_types::api::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
     encode_frame,
 };
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{BodyLocation, MemberId, Sibling, Slot, StatementHead};
 use tokio::time::Instant;
 
@@ -28,6 +29,8 @@ pub(crate) const CHUNK_BYTES: usize = 8 << 10;
 /// time is how long a follower without transfers stays uncertain.
 const PROOF_INTERVAL: Duration = Duration::from_millis(900);
 const PROOF_INTERVAL_BYTES: usize = 1 << 20;
+/// Half the age from which a client needs a quorum's proof of a slot.
+const MIN_HALT_MS: u64 = 30_000;
 /// A page with more transfers is hashed or encoded on a blocking thread.
 const MAX_INLINE_TRANSFER_COUNT: usize = 128;
 /// The charge for a page that is read ahead, until its size is known.
@@ -333,7 +336,9 @@ impl StatementStream {
         );
         let is_tip = slot == finalized_slot;
         // In a halt the last slots can lack a quorum's proof, and a client then needs an earlier one.
-        let ends_last_period = slot.0.is_multiple_of(period) && slot + 2 * period > finalized_slot;
+        let ends_last_period = slot.0.is_multiple_of(period)
+            && slot + 2 * period > finalized_slot
+            && self.state.get_tip().get_next_start_ms() + MIN_HALT_MS < get_unix_time_ms();
         self.unproved_bytes += count_page_bytes(&page.slots);
         self.encode_page(page, slot <= to).await?;
         if self.output.len() >= CHUNK_BYTES {

@@ -166,6 +166,14 @@ impl Pool {
         }
     }
 
+    /// Like [`Self::synchronize_configuration`], but only if no call has begun. Each later one would wait for a
+    /// frozen validator's timeout.
+    pub async fn synchronize_configuration_once(&self) {
+        if (self.verifier.synchronized_at.try_lock()).is_ok_and(|time| time.is_none()) {
+            self.synchronize_configuration().await;
+        }
+    }
+
     /// Implements [`crate::Client::fetch_supported_configuration`].
     pub async fn fetch_supported_configuration(&self) -> Result<Configuration, Error> {
         let mut configuration = self.verifier.get_configuration();

@@ -27,7 +27,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns the state of each of `keys`, which is `Indeterminate` if neither a use nor an absence is established.
 pub(crate) async fn look_up_absences(pool: &Pool, keys: &[LookupKey]) -> Vec<IdState> {
-    pool.synchronize_configuration().await;
+    pool.synchronize_configuration_once().await;
     let (first, required_count) = (pool.get_read_endpoint(), pool.count_required_refusals());
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     let spare_count = max_faults.div_ceil(2);
@@ -82,4 +82,30 @@ pub(crate) async fn look_up_absences(pool: &Pool, keys: &[LookupKey]) -> Vec<IdS
         }
     }
     states
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use delmora_types::{MemberId, TransferKey};
+
+    use super::*;
+    use crate::mock::MockNetwork;
+    use crate::{ClientConfig, ProofVerifier};
+
+    /// KB1083. A frozen validator holds each such synchronization for its timeout.
+    #[tokio::test]
+    async fn a_lookup_does_not_wait_for_a_repeated_synchronization() {
+        let network = MockNetwork::start(4).await;
+        let verifier = Arc::new(ProofVerifier::new(network.keys.genesis.clone()));
+        let pool = Pool::new(&ClientConfig::new(network.endpoints.clone()), verifier).unwrap();
+        let _synchronization = pool.verifier.synchronized_at.lock().await;
+        let keys = [LookupKey::from(TransferKey {
+            debtor_member: MemberId(0),
+            id: [1; 16],
+        })];
+        let lookup = tokio::time::timeout(Duration::from_secs(60), look_up_absences(&pool, &keys));
+        assert!(matches!(lookup.await.unwrap()[..], [IdState::Unknown]));
+    }
 }
