@@ -57,3 +57,41 @@ impl ChainQuality {
         self.block_count > factor * configuration.get_validator_count()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::dealer::deal_network;
+    use delmora_types::{GenesisVerifier, Parameters};
+
+    use super::*;
+    use crate::committee::Committee;
+
+    /// Of seven validators, 0 and 1 propose all blocks, and 2 to 4 are skipped.
+    #[test]
+    fn the_limit_is_4n_blocks_only_while_up_to_f_skipped_leaders_lose_views() {
+        let locations = Vec::from_iter((1..=7).map(|port| ("eu", format!("host:{port}"))));
+        let genesis = deal_network(1, Parameters::new(0), &locations, 1)
+            .unwrap()
+            .genesis;
+        let committee = Committee::new(&genesis, &GenesisVerifier::new(&genesis));
+        let cases: [(&[_], _); 5] = [
+            (&[], 7),
+            (&[2], 28),
+            (&[2, 3], 28),
+            (&[2, 3, 4], 7),
+            (&[2, 5], 7),
+        ];
+        for (losers, expected_limit) in cases {
+            let leaders = Vec::from_iter(losers.iter().copied().map(ValidatorIndex));
+            let mut quality = ChainQuality::default();
+            let limit = (0..100).find(|index| {
+                let proposer = ValidatorIndex(index % 2);
+                quality.record_block(&committee, proposer, &leaders, |leader| {
+                    (2..=4).contains(&leader.0)
+                });
+                quality.is_censorship_possible(&committee)
+            });
+            assert_eq!(limit, Some(expected_limit), "losers {losers:?}");
+        }
+    }
+}

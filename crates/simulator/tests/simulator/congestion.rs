@@ -62,13 +62,29 @@ fn a_slow_validator_in_every_quorum_lowers_the_credit() {
     assert_eq!(report.overall.unfinished_count, 0, "{report}");
 }
 
+/// Runs a load near the capacity with fsyncs of 750 ms.
+fn run_on_slow_disks() -> BenchmarkReport {
+    run_scenario(
+        "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed 2",
+    )
+}
+
 /// KB14. The credit of six blocks lets these disks carry 58% of the capacity.
 #[test]
 fn the_credit_covers_the_latency_of_slow_disks() {
-    let report = run_scenario(
-        "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed 2",
-    );
+    let report = run_on_slow_disks();
     assert!(report.goodput_share > 0.66, "{report}");
+}
+
+/// KB14. Fast disks reach this share under the same load.
+#[test]
+#[should_panic = "slow disks lower the capacity"]
+fn fsyncs_of_750_ms_do_not_lower_the_capacity() {
+    let report = run_on_slow_disks();
+    assert!(
+        report.goodput_share > 0.9,
+        "slow disks lower the capacity: {report}"
+    );
 }
 
 /// KB950. Each view that times out and each vote that goes to all peers adds to the work of the slow disks.

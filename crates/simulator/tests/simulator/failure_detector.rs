@@ -7,7 +7,7 @@ use delmora_simulator::{
 use delmora_types::api::Impairment;
 use delmora_types::{Slot, ValidatorIndex, View};
 
-use crate::support::{Steps, create_scenario, start_network};
+use crate::support::{SLOT_MS, Steps, create_scenario, start_network};
 
 fn create_wide_area_scenario() -> Scenario {
     Scenario {
@@ -212,6 +212,45 @@ fn validators_with_slow_disks_report_them_and_decline_to_lead() -> Verdict {
     simulation.end_fault(fault)?;
     simulation.run_for(2_000)?;
     assert!(list_impaired(&simulation, Impairment::SlowDisk).is_empty());
+    Ok(())
+}
+
+/// Returns how late validators 1 to 4 of seven finalize a slot at worst, from 5 s after `faults` start.
+fn measure_max_lateness_ms(faults: [Fault; 2]) -> Verdict<u64> {
+    let mut scenario = Scenario::new_reference(1, 7);
+    scenario.bank_load.as_mut().unwrap().transfers_per_second = 200.0;
+    let mut simulation = start_network(scenario, 4_000)?;
+    for fault in faults {
+        simulation.start_fault(fault)?;
+    }
+    simulation.run_for(5_000)?;
+    let mut max_lateness_ms = 0;
+    let tip = simulation.get_tip();
+    for slot in (1..80).map(|count| tip + count) {
+        simulation.run_until("the slot is finalized", 60_000, |simulation| {
+            simulation.get_lowest_finalized((1..5).into()) >= slot
+        })?;
+        max_lateness_ms = max_lateness_ms.max(simulation.get_now_ms() - slot.0 * SLOT_MS);
+    }
+    Ok(max_lateness_ms)
+}
+
+/// D6: the fsyncs of a validator lengthen only its own deadlines. Another validator is down.
+#[test]
+fn one_slow_disk_delays_the_other_validators_no_more_than_a_pause() -> Verdict {
+    let (validators, outage) = (ValidatorSet::from(0..1), Fault::Pause((5..6).into()));
+    let baseline_ms = measure_max_lateness_ms([outage.clone(), Fault::Pause(validators)])?;
+    for delay_ms in [150, 400, 2_000, 20_000] {
+        let slow_disk = Fault::SlowDisk {
+            validators,
+            delay_ms,
+        };
+        let lateness_ms = measure_max_lateness_ms([outage.clone(), slow_disk])?;
+        assert!(
+            lateness_ms <= baseline_ms + 50,
+            "delay_ms {delay_ms}: a slot is {lateness_ms} ms late, and {baseline_ms} ms with a pause"
+        );
+    }
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod central_leaders;
+mod chain_quality;
 mod congestion;
 mod data_path;
 mod failure_detector;
