@@ -4,6 +4,7 @@
 //! order, within and across blocks, and results and lookups are late by any time.
 
 use std::collections::{BTreeMap, HashMap};
+use std::panic::RefUnwindSafe;
 use std::sync::LazyLock;
 
 use delmora_iso20022::{Message, Reason, ReasonCode, Status};
@@ -420,7 +421,11 @@ impl Model {
                 (paid_id, None)
             }
             Decision::Uncompared(status) => {
-                assert!(self.ledger.contains_key(&id), "{status:?} for an unused id");
+                let has_aliases = self.find_marker(&Sequence::for_alias(id), 1).is_some();
+                assert!(
+                    self.ledger.contains_key(&id) || has_aliases,
+                    "{status:?} for an unused id"
+                );
                 (id, Some(Reason::new(OPEN_CODE, "it may be a resend")))
             }
         };
@@ -433,7 +438,7 @@ impl Model {
             return;
         }
         let mut requests = match request.rounds.plan_round() {
-            Round::Blocked(requests) => requests,
+            Round::Blocked(requests) => *requests,
             Round::Decided(decided) => {
                 for (candidate, decision) in decided {
                     self.apply_decision((number, candidate.index), candidate, decision);
@@ -670,13 +675,13 @@ impl Model {
 
     /// Returns the final status of a transaction: the payment that is paid, or a reason.
     fn get_status(&self, (id, reason): &(Id, Option<Reason>)) -> Result<usize, ReasonCode> {
+        if reason
+            .as_ref()
+            .is_some_and(|reason| reason.code == OPEN_CODE)
+        {
+            return Err(OPEN_CODE);
+        }
         match self.ledger[id] {
-            _ if reason
-                .as_ref()
-                .is_some_and(|reason| reason.code == OPEN_CODE) =>
-            {
-                Err(OPEN_CODE)
-            }
             IdUse::Payment((number, index)) => Ok(self.requests[number].payments[index]),
             IdUse::Marker(paid) => self.get_status(&(paid.id, None)),
             IdUse::Expiry => Err(ReasonCode::InvalidDate),
@@ -755,7 +760,7 @@ impl Model {
     }
 }
 
-fn check_seeds(faults: Faults, check_model: fn(&mut Model)) {
+fn check_seeds(faults: Faults, check_model: impl Fn(&mut Model) + RefUnwindSafe) {
     for seed in 0..SEED_COUNT {
         let result = std::panic::catch_unwind(|| check_model(&mut Model::new(seed, faults)));
         assert!(result.is_ok(), "seed {seed} with {faults:?}");
@@ -891,6 +896,25 @@ fn a_resend_is_never_rejected_whatever_else_has_its_reference() {
     });
 }
 
+/// KB1064. The last resends find no free alias.
+#[test]
+fn a_resend_beyond_the_last_alias_is_later_open() {
+    let mut model = Model::new(0, Faults::default());
+    (model.is_dated, model.payments) =
+        (false, Vec::from_iter((1..=6).map(build_recurring_payment)));
+    for payment in 0..6 {
+        for has_uetr in [true, false] {
+            let form = model.write_form(payment, has_uetr);
+            assert_eq!(model.decide_form(payment, &form, false), Ok(payment));
+        }
+    }
+    model.start_ms += 100 * HOUR_MS;
+    for (payment, expected) in [(3, Ok(3)), (5, Err(OPEN_CODE))] {
+        let form = model.write_form(payment, false);
+        assert_eq!(model.decide_form(payment, &form, false), expected);
+    }
+}
+
 /// KB1077. A form without a UETR is rejected, by itself or for an earlier payment's use of its id. It is corrected by
 /// adding a UETR, at once or days later, and replayed at any age.
 #[test]
@@ -935,9 +959,8 @@ fn any_of_many_similar_payments_may_lose_its_uetr() {
     });
 }
 
-/// KB1066. The forms have one UETR and two dates, the first of which has expired.
-#[test]
-fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
+/// KB1066. The forms have one UETR and two dates, the first of which has expired. That is replayed every four hours.
+fn check_expired_form(replay_count: usize) {
     check_seeds(Faults::default(), |model| {
         (model.is_dated, model.max_delay_ms) = (true, 0);
         model.payments = vec![build_recurring_payment(1)];
@@ -954,11 +977,22 @@ fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
             );
         }
         assert_eq!(model.decide_form(0, &corrected, false), Ok(0));
-        for _ in 0..8 {
+        for _ in 0..replay_count {
             assert_eq!(model.decide_form(0, &expired, false).is_ok(), is_resend);
             model.start_ms += 4 * HOUR_MS;
         }
     });
+}
+
+#[test]
+fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
+    check_expired_form(8);
+}
+
+#[test]
+#[should_panic = "seed"]
+fn an_expired_form_keeps_its_status_after_its_claims_have_expired() {
+    check_expired_form(20);
 }
 
 /// Returns a model with `return_count` returns of 1, all of one payment of `original_amount_minor`.
