@@ -21,6 +21,10 @@ const MAX_CATCH_UP_BATCHES: usize = 128;
 /// a flood of tiny batches would take quadratic time.
 const MAX_SCANNED_PARTS: usize = 4096;
 
+/// A member is also crowded with more parts than this for each transfer of its mean part. One batch can
+/// have a part of hundreds of members, so the scans must be bounded by the transfers that pay for them.
+const MAX_SCANNED_PARTS_PER_TRANSFER: usize = 512;
+
 /// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.
 pub fn is_repetitive(batch: &Batch, repeat_count: usize) -> bool {
     repeat_count * 8 > batch.get_transfer_count()
@@ -63,12 +67,18 @@ impl Holder {
         (self.outcomes.get(index).copied()).filter(|outcome| is_decisive(*outcome))
     }
 
-    fn iter_members(&self) -> impl Iterator<Item = (MemberId, IdRange)> {
+    /// Iterates over the members, each with its ids and its number of transfers.
+    fn iter_members(&self) -> impl Iterator<Item = (MemberId, IdRange, u32)> {
         self.segments
             .chunk_by(|a, b| a.member == b.member)
             .map(|segments| {
                 let ids = segments.iter().map(|segment| segment.ids);
-                (segments[0].member, ids.fold(segments[0].ids, IdRange::join))
+                let counts = segments.iter().map(|segment| segment.indexes.len() as u32);
+                (
+                    segments[0].member,
+                    ids.fold(segments[0].ids, IdRange::join),
+                    counts.sum(),
+                )
             })
     }
 }
@@ -78,6 +88,7 @@ struct Part {
     holder: HolderId,
     origin: Origin,
     ids: IdRange,
+    transfer_count: u32,
     /// Also set if it was skipped as old.
     is_indexed: bool,
 }
@@ -88,6 +99,8 @@ struct Member {
     origin_counts: SmallVec<[(Origin, u32); 2]>,
     /// Oldest first. It can list removed batches.
     parts: SmallVec<[Part; 2]>,
+    /// The sum over `parts`.
+    transfer_count: usize,
     /// This many of the oldest parts are indexed or removed.
     indexed_prefix_length: usize,
     /// The batches that have an indexed part.
@@ -96,7 +109,9 @@ struct Member {
 
 impl Member {
     fn is_crowded(&self) -> bool {
-        self.parts.len() > MAX_SCANNED_PARTS
+        let part_count = self.parts.len();
+        part_count > MAX_SCANNED_PARTS
+            || part_count * part_count > MAX_SCANNED_PARTS_PER_TRANSFER * self.transfer_count
     }
 
     /// Iterates over the parts that overlap `ids` and that `is_selected`, newest first.
@@ -259,7 +274,7 @@ impl CopyIndex {
             outcomes: Box::default(),
         };
         let mut shared_members = Vec::new();
-        for (member_id, ids) in holder.iter_members() {
+        for (member_id, ids, transfer_count) in holder.iter_members() {
             let member = self.members.entry(member_id).or_default();
             let is_shared = member.may_have_copies(&self.holders, ids, origin);
             shared_members.extend(is_shared.then_some((member_id, ids)));
@@ -267,8 +282,10 @@ impl CopyIndex {
                 holder: id,
                 origin,
                 ids,
+                transfer_count,
                 is_indexed: false,
             });
+            member.transfer_count += transfer_count as usize;
             match (member.origin_counts.iter_mut()).find(|(other, _)| *other == origin) {
                 Some((_, count)) => *count += 1,
                 None => member.origin_counts.push((origin, 1)),
@@ -301,6 +318,9 @@ impl CopyIndex {
             } else if member.parts.len() > 2 * batch_count as usize {
                 (member.parts).retain(|part| self.holders.contains_key(&part.holder));
                 member.indexed_prefix_length = 0;
+                member.transfer_count = (member.parts.iter())
+                    .map(|part| part.transfer_count as usize)
+                    .sum();
             }
         }
     }

@@ -127,3 +127,23 @@ fn a_flood_of_tiny_batches_is_indexed_instead_of_scanned_and_its_copies_are_foun
     copies.remove_batch(honest);
     assert_eq!(copies.get_body_count(), 0);
 }
+
+/// KB1130: each transfer of a batch with many members cost a scan of up to 4,096 parts.
+#[test]
+fn a_member_is_indexed_instead_of_scanned_if_its_parts_have_few_transfers() {
+    const BATCH_COUNT: u128 = 600;
+    for (part_transfer_count, expected_body_count) in [(1, 2 * (BATCH_COUNT + 1)), (2, 0)] {
+        let mut copies = CopyIndex::default();
+        for number in 0..=BATCH_COUNT {
+            let bodies = (0..2).flat_map(|member| {
+                (0..part_transfer_count).map(move |index| TransferBody {
+                    id: (number << 96 | index << 64).to_be_bytes(),
+                    ..build_body(member, 0)
+                })
+            });
+            let batch = Batch::from_transfers(&sign_alone(bodies)).unwrap();
+            copies.insert_batch(&batch, get_origin((number > 0).into()));
+        }
+        assert_eq!(copies.get_body_count() as u128, expected_body_count);
+    }
+}
