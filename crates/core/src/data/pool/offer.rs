@@ -19,6 +19,8 @@ pub(in crate::data) struct Offer {
     pub(super) is_replay: bool,
     /// Its origin was near the pool's limit when it arrived, so other pools may have refused it.
     pub(super) is_excess: bool,
+    /// Its origin was not penalized when it arrived.
+    pub(super) precedes_penalty: bool,
     /// When a relay of this region last forwarded it.
     pub relayed_ms: Option<u64>,
     /// How often this validator has forwarded it, and when it may again.
@@ -36,6 +38,8 @@ pub(in crate::data) struct Proposable<'a> {
     pub repeats: &'a [BodyId],
     /// See [`Offer::is_excess`].
     pub is_excess: bool,
+    /// See [`Offer::precedes_penalty`].
+    pub precedes_penalty: bool,
 }
 
 impl Offer {
@@ -45,6 +49,7 @@ impl Offer {
             batch,
             repeats,
             is_excess: self.is_excess,
+            precedes_penalty: self.precedes_penalty,
         }
     }
 }
