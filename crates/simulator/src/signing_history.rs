@@ -41,8 +41,7 @@ struct SlotHistory {
     winners: BTreeMap<View, ValidatorIndex>,
     /// Coin views in which an honest validator released its share.
     revealed_views: BTreeSet<View>,
-    /// When an honest validator first sent a timeout of the view before each view. No view begins earlier.
-    min_begin_ms: BTreeMap<View, u64>,
+    view_starts: BTreeMap<View, ViewStart>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -383,9 +382,22 @@ impl SigningHistory {
         else {
             return Ok(());
         };
-        if let Message::Timeout(_) = message {
+        if matches!(
+            message,
+            Message::Timeout(_) | Message::TimeoutCertificate(_)
+        ) {
+            let committee = chain.get_committee(slot);
+            // A certificate can hold a timeout that its collector never sent.
+            let required_count = match message {
+                Message::Timeout(_) => committee.get_quorum() - committee.get_max_faults(),
+                _ => 1,
+            };
             let history = self.slots.entry(slot).or_default();
-            history.min_begin_ms.entry(view.next()).or_insert(now_ms);
+            (history.view_starts.entry(view.next()).or_default()).record_timeout(
+                sender,
+                required_count,
+                now_ms,
+            );
         }
         let has_sender =
             |signatures: &SignatureSet| signatures.iter().any(|(signer, _)| signer == sender);
@@ -433,13 +445,12 @@ impl SigningHistory {
         (slot, view): (Slot, View),
         now_ms: u64,
     ) -> bool {
-        const MIN_WAIT_MS: u64 = 10_000;
         let window = chain.get_committee(slot).get_parameters().window;
         let follows_switch = (chain.get_state(chain.get_tip()).find_switch_slot())
             .is_some_and(|first| (first.saturating_sub(1)..first + 2 * window).contains(&slot));
         let has_waited = (self.slots.get(&slot))
-            .and_then(|history| history.min_begin_ms.get(&view))
-            .is_some_and(|begin_ms| begin_ms + MIN_WAIT_MS <= now_ms);
+            .and_then(|history| history.view_starts.get(&view))
+            .is_some_and(|start| start.has_waited(now_ms));
         (follows_switch && has_waited)
             || (self.signers[sender.to_usize()].floor_override).is_some_and(
                 |(halted_slot, override_ms)| {
@@ -480,5 +491,46 @@ impl SigningHistory {
             );
         }
         Ok(())
+    }
+}
+
+/// R6.4, G9: how long a validator waits before it releases a coin share early.
+const MIN_WAIT_MS: u64 = 10_000;
+
+/// The earliest time at which a view can have begun.
+#[derive(Default)]
+struct ViewStart {
+    /// The honest validators that have sent a timeout of the view before.
+    senders: BTreeSet<ValidatorIndex>,
+    begin_ms: Option<u64>,
+}
+
+impl ViewStart {
+    /// Records a timeout of `sender`. A certificate needs those of `required_count` honest validators.
+    fn record_timeout(&mut self, sender: ValidatorIndex, required_count: usize, now_ms: u64) {
+        self.senders.insert(sender);
+        if self.senders.len() >= required_count {
+            self.begin_ms.get_or_insert(now_ms);
+        }
+    }
+
+    fn has_waited(&self, now_ms: u64) -> bool {
+        (self.begin_ms).is_some_and(|begin_ms| begin_ms + MIN_WAIT_MS <= now_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_for_an_early_coin_share_starts_at_the_last_required_timeout() {
+        let mut start = ViewStart::default();
+        start.record_timeout(ValidatorIndex(0), 2, 0);
+        start.record_timeout(ValidatorIndex(0), 2, 1_000);
+        assert!(!start.has_waited(20_000));
+        start.record_timeout(ValidatorIndex(1), 2, 20_000);
+        start.record_timeout(ValidatorIndex(2), 2, 25_000);
+        assert!(!start.has_waited(29_999) && start.has_waited(30_000));
     }
 }

@@ -351,6 +351,21 @@ mod tests {
         }
     }
 
+    /// KB1131.
+    #[test]
+    #[should_panic = "a leader that has succeeded becomes a suspect"]
+    fn a_success_beside_f_unreachable_validators_clears_an_earlier_failure() {
+        let (suspects, leader) = (&mut Suspects::default(), ValidatorIndex(0));
+        fail_views(suspects, 1, 0, &[0]);
+        suspects.select_suspects(Slot(2), 2, &[5, 6].map(ValidatorIndex));
+        suspects.record_success(Slot(100), leader);
+        suspects.select_suspects(Slot(101), 2, &[]);
+        assert!(
+            !suspects.contains(leader),
+            "a leader that has succeeded becomes a suspect"
+        );
+    }
+
     #[test]
     fn the_views_of_a_halt_count_against_no_leader() {
         let suspects = &mut Suspects::default();

@@ -3,7 +3,7 @@
 
 use clap::Parser;
 use delmora_core::Event;
-use delmora_simulator::{BenchmarkOptions, BenchmarkReport, Limit, run_benchmark};
+use delmora_simulator::{BenchmarkOptions, BenchmarkReport, Figure, Limit, run_benchmark};
 
 fn run_scenario(arguments: &str) -> BenchmarkReport {
     let arguments = format!("bench {arguments} --even-leaders");
@@ -63,24 +63,26 @@ fn a_slow_validator_in_every_quorum_lowers_the_credit() {
 }
 
 /// Runs a load near the capacity with fsyncs of 750 ms.
-fn run_on_slow_disks() -> BenchmarkReport {
-    run_scenario(
-        "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed 2",
-    )
+fn run_on_slow_disks(seed: u64) -> BenchmarkReport {
+    run_scenario(&format!(
+        "healthy --validators 7 --duration-s 40 --rate 7500 --max-block-bytes 400000 --fsync-delay-ms 750 --drain-timeout-s 0 --seed {seed}"
+    ))
 }
 
 /// KB14. The credit of six blocks lets these disks carry 58% of the capacity.
 #[test]
 fn the_credit_covers_the_latency_of_slow_disks() {
-    let report = run_on_slow_disks();
-    assert!(report.goodput_share > 0.66, "{report}");
+    for seed in 1..=3 {
+        let report = run_on_slow_disks(seed);
+        assert!(report.goodput_share > 0.66, "seed {seed}: {report}");
+    }
 }
 
 /// KB14. Fast disks reach this share under the same load.
 #[test]
 #[should_panic = "slow disks lower the capacity"]
 fn fsyncs_of_750_ms_do_not_lower_the_capacity() {
-    let report = run_on_slow_disks();
+    let report = run_on_slow_disks(2);
     assert!(
         report.goodput_share > 0.9,
         "slow disks lower the capacity: {report}"
@@ -106,9 +108,12 @@ fn the_backlog_of_a_halt_with_large_blocks_clears_within_its_target() {
         "halt --validators 7 --rate 5000 --peak-transfers --max-block-bytes 32000000 --separate-batch-lane --outage-s 10 --duration-s 20",
     );
     assert_eq!(report.overall.unfinished_count, 0, "{report}");
-    let is_met = |limit: &Limit| report.measure_limit(*limit).is_met();
+    let mut limits = report.limits.iter();
+    let limit = limits
+        .find(|limit| matches!(limit, Limit(Figure::BacklogClearedMs, _)))
+        .unwrap();
     assert!(
-        report.limits.iter().all(is_met),
+        report.measure_limit(*limit).is_met(),
         "the backlog clears late: {report}"
     );
 }

@@ -17,13 +17,15 @@ fn random_seeds_hold_every_invariant_and_reach_every_branch() {
         2,
         SeedOptions::default(),
     ));
+    // About one seed with a censor in 400 reaches `TimedOutBySuspension`.
+    for seed in [2506, 3986, 9250] {
+        summary.merge(run_campaign(seed..seed + 1, 1, SeedOptions::default()));
+    }
     assert_eq!(summary.failures, []);
     // A reply budget holds 1 MiB, more than these small blocks can use up.
     // L5 needs a rare network, which `regressions.rs` replays.
     // False history needs a Byzantine peer next to a validator with a gap, as in `state_sync.rs`.
-    // A suspension needs a ranking of regions and then censorship, as in `central_leaders.rs`.
     let directed_events = [
-        Event::TimedOutBySuspension,
         Event::SyncReplyRejected,
         Event::RequestRefused,
         Event::TimedOutByChainQuality,
