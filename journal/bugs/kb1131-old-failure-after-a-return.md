@@ -2,6 +2,6 @@
 
 - **Found by** a model tester on real processes, also before KB921's fix. Open.
 - **Symptom.** One of four validators is down, and another has slow fsyncs for 5 s. After the first returns, up to half of the slots go to coin views for minutes. The p90 is 0.65 s instead of 0.47 s.
-- **Cause.** While `f` validators are unreachable, a failed leader is no suspect but keeps its score, and a success clears only a suspect. A unit test confirms that, but not that it explains the whole symptom.
-- **Untried fix.** Let a success also clear a score that only unreachable validators keep off the list. Faulty leaders could then clear theirs too, so it needs the simulator's attacks and `check-targets`, for which no time was left.
+- **Cause.** While `f` validators are unreachable, a failed leader is no suspect but keeps its score, and a success clears only a suspect.
+- **Attempt.** A success also clears a leader that only unreachable validators keep off the list. The tester's script then had lasting coin views in 0 of 6 runs, against 4 of 6; one run had six coin slots once. The simulator's tests passed. It is not merged, because `check-targets` did not run.
 - **Test.** `a_success_beside_f_unreachable_validators_clears_an_earlier_failure`, an expected failure.
