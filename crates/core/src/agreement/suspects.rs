@@ -46,6 +46,8 @@ pub(crate) struct Suspects {
     /// The leaders with the highest scores, and among equals those that failed last. Together with the
     /// unreachable validators they are at most `f`.
     leaders: Vec<ValidatorIndex>,
+    /// The leaders that would be suspects if no validator were unreachable.
+    candidates: Vec<ValidatorIndex>,
     /// Of the slots that are certified and not delivered.
     failed_leaders: BTreeMap<Slot, Vec<ValidatorIndex>>,
     recent_sizes: VecDeque<BlockSize>,
@@ -109,9 +111,10 @@ impl Suspects {
     }
 
     /// Validators wait for different times, so their lists can differ. If a suspect's view succeeds, most
-    /// do not suspect it, and skipping it would only withhold a vote.
+    /// do not suspect it, and skipping it would only withhold a vote. A candidate is cleared too, or it
+    /// would become a suspect when an unreachable validator returns.
     fn record_success(&mut self, slot: Slot, leader: ValidatorIndex) {
-        if self.contains(leader)
+        if (self.contains(leader) || self.candidates.contains(&leader))
             && let Some(failures) = self.failures.get_mut(&leader)
             && failures.last_slot + EARLY_TIMEOUT_SLOTS < slot
         {
@@ -189,6 +192,7 @@ impl Suspects {
             }
         }
         ranked.sort_by_key(|(_, failures)| Reverse((failures.score, failures.last_slot)));
+        self.candidates = Vec::from_iter(ranked.iter().take(max_faults).map(|(leader, _)| *leader));
         let mut spare_count = max_faults.saturating_sub(unreachable.len());
         ranked.retain(|(leader, _)| {
             let is_counted = !unreachable.contains(leader);
@@ -353,7 +357,6 @@ mod tests {
 
     /// KB1131.
     #[test]
-    #[should_panic = "a leader that has succeeded becomes a suspect"]
     fn a_success_beside_f_unreachable_validators_clears_an_earlier_failure() {
         let (suspects, leader) = (&mut Suspects::default(), ValidatorIndex(0));
         fail_views(suspects, 1, 0, &[0]);
