@@ -10,7 +10,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | Id | Bug | State |
 |---|---|---|
 | [KB6](kb6-edited-batch-on-another-machine.md) | An edited batch without ids was paid again from another machine | Partly fixed |
-| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal took a separate later payment for itself | Fixed |
+| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal took a separate later payment for itself | Partly fixed |
 | [KB11](kb11-cut-amount-and-future-date.md) | A cut amount was paid, and libraries paid a post-dated transfer at once | Fixed |
 | [KB12](kb12-saved-proofs-after-set-change.md) | Saved proofs stopped verifying after a change of the set | Partly fixed |
 | [KB13](kb13-retired-keys-prove-expiry.md) | Retired keys proved `expired` for a paid transfer | Partly fixed |
@@ -24,7 +24,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB45](kb45-reused-id-with-other-content.md) | A reused id with other content did not stop its file | Partly fixed |
 | [KB72](kb72-pending-memory.md) | Pending transfers took ten times their budget, and each restart added a copy | Fixed |
 | [KB116](kb116-history-of-another-chain.md) | The index adopted the history of an abandoned chain | Partly fixed |
-| [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Fixed |
+| [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Partly fixed |
 | [KB235](kb235-restart-revokes-an-override.md) | An outage just after an override revokes it | Fixed |
 | [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable evicted object counted as stored | Partly fixed |
 | [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Partly fixed |
@@ -39,16 +39,16 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB508](kb508-two-identifiers.md) | One payment was paid under its UETR and under its `TxId` | Partly fixed |
 | [KB515](kb515-cancellation-misses-a-dated-id.md) | `cancel` printed `cancelled` for a reference that was paid under its dated id | Partly fixed |
 | [KB516](kb516-comparison-misses-gateway-ids.md) | `reconcile --compare` called a gateway's paid row `missing` | Fixed |
-| [KB523](kb523-daemon-threads-at-exit.md) | A daemon thread inside a call at exit could abort the process | Partly fixed |
+| [KB523](kb523-daemon-threads-at-exit.md) | A daemon thread inside a call at exit could abort the process | Fixed |
 | [KB524](kb524-state-exceeds-a-message.md) | A state with many members and cycles exceeded a peer message | Fixed |
 | [KB526](kb526-token-that-returns.md) | A token that returned was not found, and Python had no timeout | Fixed |
-| [KB527](kb527-absence-ignores-the-timeout.md) | In a halt, a submission that needs an absence ignored `timeout_ms` | Partly fixed |
-| [KB529](kb529-no-revocation-lists.md) | A hub's stolen certificate could not be revoked | Partly fixed |
+| [KB527](kb527-absence-ignores-the-timeout.md) | In a halt, a submission that needs an absence ignored `timeout_ms` | Fixed |
+| [KB529](kb529-no-revocation-lists.md) | A hub's stolen certificate could not be revoked | Fixed |
 | [KB536](kb536-main-job-degrades.md) | The main job degrades after 20 s | Open |
 | [KB537](kb537-region-outage-at-the-peak.md) | When a region fails at the peak, transfers wait up to 5.9 s against 2 | Open |
 | [KB538 and KB537](kb538-credit-behind-the-schedule.md) | Slow recovery at the peak | Partly fixed |
 | [KB539](kb539-one-assertion-for-each-bank.md) | Thousands of small banks queue for the proofs of their expiries | Partly fixed |
-| [KB542](kb542-offers-from-before-a-penalty.md) | Offers from before a penalty can wait 64 slots | Open |
+| [KB542](kb542-offers-from-before-a-penalty.md) | Offers from before a penalty can wait 64 slots | Fixed |
 | [KB544](kb544-observer-and-its-source.md) | A distant or faulty source held an observer back | Partly fixed |
 | [KB553](kb553-valid-xml-refused.md) | The gateway refused some valid XML | Partly fixed |
 | [KB558](kb558-interrupted-follower.md) | An interrupted Python follower lost a block | Fixed |
@@ -62,7 +62,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB607](kb607-state-sync-discards-the-permanent-log.md) | A state sync on a slow disk deleted the intact permanent log | Fixed |
 | [KB608](kb608-unmounted-store-and-deleted-record.md) | Eviction into an unmounted directory, and a deleted runtime record | Fixed |
 | [KB609](kb609-status-after-pauses-and-restarts.md) | Wrong states after a pause or a restart, and three faults of the status page | Fixed |
-| [KB610](kb610-two-chains-of-retry-ids.md) | A refused renewal had two chains of retry ids | Partly fixed |
+| [KB610](kb610-two-chains-of-retry-ids.md) | A refused renewal had two chains of retry ids | Fixed |
 | [KB611, KB613, KB10, KB509, KB510](kb611-dates-guessed-from-deadlines.md) | Dates were guessed from deadlines | Fixed |
 | [KB612, KB718, KB514](kb612-unproved-unknown-makes-a-status-final.md) | An unproved `unknown` made a paid row finally unpaid | Partly fixed: KB514 |
 | [KB614](kb614-cancelled-row-blocks-a-batch.md) | A cancelled row made a `--batch-id` file unpayable | Fixed |
@@ -115,7 +115,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB683](kb683-lookups-wait-for-a-slow-validator.md) | Lookups waited for a slow validator | Fixed |
 | [KB690](kb690-old-cycle-reads.md) | One member's reads of an old cycle took gigabytes | Fixed |
 | [KB691](kb691-member-list-of-every-configuration.md) | A start kept the member list of every past configuration | Fixed |
-| [KB692](kb692-first-caps-can-be-guessed.md) | A member recovers the caps that precede the network's first transfers | Open |
+| [KB692](kb692-first-caps-can-be-guessed.md) | A member recovers the caps that precede the network's first transfers | Partly fixed |
 | [KB693](kb693-cancelled-attestation-requests.md) | Cancelled coverage requests denied all members their proofs of expiry | Fixed |
 | [KB694](kb694-newest-connection-is-closed.md) | At the limits of connections and handshakes, the newest was closed | Fixed |
 | [KB695](kb695-settlement-state-memory.md) | The settlement state was in no memory budget | Partly fixed |
@@ -138,9 +138,9 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB801](kb801-proofs-copied-before-the-budget.md) | Each request for proofs was answered before its budget was checked | Fixed |
 | [KB810](kb810-start-without-the-cold-store.md) | A start without `[cold_store]` counted the evicted slots as stored | Fixed |
 | [KB830](kb830-number-id-of-another-member.md) | `DLMR:7` could name another member than 7 | Fixed |
-| [KB831 to KB838](kb831-claims-join-distinct-payments.md) | Faults of the first claims | Partly fixed: KB835, KB836 |
+| [KB831 to KB838](kb831-claims-join-distinct-payments.md) | Faults of the first claims | Partly fixed: KB835 |
 | [KB835](kb835-partial-returns.md) | Only about 25 partial returns of one payment were paid at once | Fixed |
-| [KB836](kb836-unused-id-of-a-resend.md) | The permanent id of a recognized resend stays unused | Partly fixed |
+| [KB836](kb836-unused-id-of-a-resend.md) | The permanent id of a recognized resend stays unused | Fixed |
 | [KB840](kb840-namespace-that-is-no-uri.md) | A delivered namespace can be no URI | Fixed |
 | [KB850](kb850-cached-proof-vouches-for-forged-accounts.md) | A cached slot proof vouched for forged accounts | Fixed |
 | [KB851](kb851-observer-verifies-with-an-ended-set.md) | An observer verified blocks with a set that its own chain had ended | Fixed |
@@ -159,8 +159,8 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB900](kb900-large-file-at-a-faulty-validator.md) | A faulty validator more than doubles the time of a file of several windows | Open |
 | [KB910](kb910-unread-probes-fill-the-reserve.md) | Three clients that read no responses locked the others out | Fixed |
 | [KB920](kb920-pools-behind-a-stalled-slot.md) | Certified blocks behind a stalled slot filled the pools | Fixed |
-| [KB921](kb921-suspects-beside-crashes.md) | A short delay beside crashes causes coin views for minutes | Open |
-| [KB930](kb930-flood-on-a-slow-link.md) | Invented entries that fill a slow link delay a statement | Open |
+| [KB921](kb921-suspects-beside-crashes.md) | A short delay beside crashes causes coin views for minutes | Fixed |
+| [KB930](kb930-flood-on-a-slow-link.md) | Invented entries that fill a slow link delay a statement | Partly fixed |
 | [KB931](kb931-lookup-waits-for-a-further-validator.md) | A lookup of unused ids waits for a faulty further validator | Partly fixed |
 | [KB932](kb932-one-slow-bulk-connection.md) | A distant observer fell behind in spite of its six connections | Fix unconfirmed |
 | [KB940 to KB942](kb940-claims-deadlock.md) | Two forms of one payment cancelled each other | Fixed |
@@ -168,8 +168,53 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB946](kb946-resends-outlast-their-requests.md) | After a halt, resends kept every answer `PDNG` | Fixed |
 | [KB947](kb947-rejected-form-is-confirmed.md) | A rejected form could get `ACSC` after its correction | Fixed |
 | [KB948 and KB949](kb948-faults-of-the-ordered-claims.md) | Further faults of the claims | Fixed |
-| [KB950](kb950-slow-fsyncs-on-one-disk.md) | 100 validators on one disk do not recover from 10 s of slow fsyncs | Open |
-| [KB951](kb951-one-bank-waits-for-its-region.md) | One small bank waited until its frozen region returned | Open |
+| [KB950](kb950-slow-fsyncs-on-one-disk.md) | 100 validators on one disk do not recover from 10 s of slow fsyncs | Fixed |
+| [KB951](kb951-one-bank-waits-for-its-region.md) | One small bank waited until its frozen region returned | Partly fixed |
+| [KB460](kb460-budgets-with-large-blocks.md) | The memory budgets exceed 4 GiB with blocks of 32 MB | Open |
+| [KB564](kb564-restoration-waits-for-evictions.md) | A paused restoration waited for the interval of evictions | Fixed |
+| [KB566](kb566-scrub-recreates-an-evicted-segment.md) | No test forced the race of the scrub with a segment's last commit | Fixed |
+| [KB1000](kb1000-flood-of-tiny-offers.md) | Tiny offers slowed a chain with large blocks for minutes | Fixed |
+| [KB1001](kb1001-quadratic-index-of-copies.md) | Tiny batches of replays halted the chain for 10 s at a time | Fixed |
+| [KB1002](kb1002-resends-at-each-reconnection.md) | Each reconnection made every origin resend its late batches | Partly fixed |
+| [KB1003](kb1003-missing-coin-share.md) | A validator without a coin share did not report it | Fixed |
+| [KB1004](kb1004-restored-transfer-of-a-later-key.md) | A restart recorded the wrong key for a pending transfer | Fixed |
+| [KB1005](kb1005-resends-from-an-isolated-validator.md) | A small bank left an isolated validator late | Fixed |
+| [KB1006](kb1006-checker-lacked-the-rule-of-the-switch.md) | The simulator's check of coin shares lacked rule G9 | Fixed |
+| [KB1010](kb1010-stream-continues-with-an-ended-set.md) | A client's stream continued with an ended set | Fixed |
+| [KB1011](kb1011-padded-slot-proof.md) | A validator could pad a receipt's proof with later slots | Fixed |
+| [KB1012](kb1012-one-false-decline-ends-valid-rows.md) | One validator's false decline became the status of valid rows | Fixed |
+| [KB1013](kb1013-responses-exhaust-a-client.md) | One validator's responses took gigabytes of a client | Fixed |
+| [KB1014](kb1014-observers-deny-a-statement.md) | Lagging observers made a statement fail with "not a member" | Fixed |
+| [KB1015](kb1015-slow-validator-holds-a-time-search.md) | A slow validator held each step of a search for a time | Fixed |
+| [KB1016](kb1016-report-omits-refused-transfers.md) | The testbed's latest proved result omitted refused transfers | Fixed |
+| [KB1017](kb1017-repeated-lookup-displaces-absences.md) | A repeated lookup made other clients' proofs of expiry fail | Fixed |
+| [KB1018](kb1018-reads-fail-in-a-long-halt.md) | In some halts, anchored statements and positions were unreadable after a minute | Partly fixed |
+| [KB1030](kb1030-revoked-key-of-a-validator.md) | A replaced governance key, or a removed validator's key, could be given again | Partly fixed |
+| [KB1031](kb1031-held-address-undoes-a-move.md) | An address that a cut-off origin held undid a later move | Partly fixed |
+| [KB1032](kb1032-earlier-record-replaces-a-cap.md) | An unconfirmed record replaced a cap that `set-cap` had confirmed later | Fixed |
+| [KB1033](kb1033-reconnections-without-a-limit.md) | A faulty peer's reconnections had no limit | Fixed |
+| [KB1034](kb1034-verify-omits-cold-indexes.md) | `verify --cold-store` checked no history or statement objects | Fixed |
+| [KB1035](kb1035-restart-pays-a-refused-transfer.md) | A restart paid transfers that a block had refused for their quota | Partly fixed |
+| [KB1060](kb1060-retry-of-a-retry-is-unpaid.md) | `verify --unpaid` missed a payment under a retry's retry | Fixed |
+| [KB1061 and KB1062](kb1061-new-name-needs-old-history.md) | A new `--batch-id` could not be paid | Fixed |
+| [KB1063, KB1074, KB1075](kb1063-guards-miss-a-payment.md) | The guards of a file missed a payment | Fixed |
+| [KB1064, KB1067, KB1077, KB1078](kb1064-forms-and-their-aliases.md) | A form's own id hid its payment | Partly fixed: KB1064, KB1081 |
+| [KB1065 and KB1076](kb1065-crowded-references.md) | Two forms of one reference did not meet | Fixed |
+| [KB1066 and KB1068](kb1066-rejected-form-after-an-epoch.md) | A rejected form got `ACSC` once the epochs had advanced | Partly fixed: KB1066 |
+| [KB1069, KB1071, KB1079](kb1069-status-request-rejects-a-paid-payment.md) | `RJCT` for a paid payment | Partly fixed: KB1079 |
+| [KB1070, KB1072, KB1073](kb1070-many-returns.md) | Many returns took gigabytes or minutes | Partly fixed: KB1072 |
+| [KB1082](kb1082-unpaid-row-is-different.md) | `reconcile --compare` called an unpaid row `different` | Fixed |
+| [KB1083](kb1083-payments-wait-for-a-synchronization.md) | A frozen validator stopped a gateway's payments for 2 s once a minute | Fixed |
+| [KB1100](kb1100-floor-of-an-abandoned-chain.md) | A floor of an abandoned chain silenced a validator | Fixed |
+| [KB1101](kb1101-revocation-lists-ordered-by-time.md) | A revocation list with an earlier time revoked nothing | Fixed |
+| [KB1102](kb1102-sync-reply-of-empty-columns.md) | A sync reply of empty columns took 22 times its size | Fixed |
+| [KB1103](kb1103-offers-scan-a-long-queue.md) | One repeated offer kept a halted chain halted | Fixed |
+| [KB1110](kb1110-verify-claims-an-absent-log.md) | `verify` said that it had checked a permanent log without files | Fixed |
+| [KB1111](kb1111-small-step-after-rolling-reboots.md) | Rolling reboots admit a step of all clocks of up to 10 s | Open |
+| [KB1112](kb1112-lost-history-found-one-by-one.md) | The history objects of a lost cold store were found one by one | Fixed |
+| [KB1113](kb1113-one-way-cut-beside-crashes.md) | A one-way cut beside `f` crashes halts the chain | Open |
+| [KB1130](kb1130-replays-of-many-members.md) | Replays with one transfer of each of many banks halted the chain | Fixed |
+| [KB1131](kb1131-old-failure-after-a-return.md) | Coin views begin when a missing validator returns | Fixed |
 
 ## Open and partly fixed before that release
 
@@ -374,9 +419,9 @@ These are also [known issues](../../docs/known-issues.md), which give each trigg
 | [KB290](kb290-converted-references.md) | A converted reference pays again | Fixed | References are printable ASCII |
 | [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Gone with version 1 | None |
 | [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Gone with version 2 | None |
-| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | A limit; validators report it | None |
+| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open; validators report it | None |
 | [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | A request that is over 6 s deep in a backlog can be sent twice |
-| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set does not exit | A limit; it reports the cause | One entry for each peer |
+| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set does not exit | Open; it reports the cause | One entry for each peer |
 | [KB300](kb300-recorded-row-paid-without-a-batch-id.md) | A recorded row was paid again after release 0.1.0 | Fixed | One more lookup for each resumed row, on a network that began with version 1 |
 | [KB301](kb301-outage-exits-like-an-invalid-file.md) | An outage gave the exit status of an invalid file | Fixed | `verify` and `reconcile` have exit status 3 |
 | [KB302](kb302-renewal-pays-an-unnamed-batch.md) | A renewal paid a file of release 0.1.0 again | Fixed | One more lookup for each row, on a network that began with version 1 |
