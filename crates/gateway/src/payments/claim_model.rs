@@ -979,12 +979,11 @@ fn any_of_many_similar_payments_may_lose_its_uetr() {
 
 /// KB1066. The forms have one UETR and two dates, the first of which has expired. `delay_ms` precedes the
 /// correction, and the first replay.
-fn check_expired_form(delay_ms: u64) {
+fn check_expired_form(delay_ms: u64, has_transaction_id: bool) {
     check_seeds(Faults::default(), |model| {
         (model.is_dated, model.max_delay_ms) = (true, 0);
         model.payments = vec![build_recurring_payment(1)];
-        // The claim of a reference would have expired with its date.
-        model.payments[0].has_transaction_id = false;
+        model.payments[0].has_transaction_id = has_transaction_id;
         let corrected = model.write_form(0, true);
         let expired = corrected.replace(&DATES[0].to_string(), &DATES[1].to_string());
         let message = build_message(false, std::slice::from_ref(&expired));
@@ -1013,13 +1012,15 @@ fn check_expired_form(delay_ms: u64) {
 
 #[test]
 fn an_expired_form_keeps_its_status_while_the_epochs_advance() {
-    check_expired_form(0);
+    check_expired_form(0, true);
+    check_expired_form(0, false);
 }
 
 #[test]
 #[should_panic = "the status has changed"]
 fn an_expired_form_keeps_its_status_after_its_claims_have_expired() {
-    check_expired_form(24 * HOUR_MS);
+    // The claim of a reference would have expired with its date.
+    check_expired_form(24 * HOUR_MS, false);
 }
 
 /// Returns a model with `return_count` returns of 1, all of one payment of `original_amount_minor`.
