@@ -1,6 +1,7 @@
 """The client across the switch to protocol version 4, and changes of the members and of the whole validator set."""
 
 import json
+import random
 import re
 import shutil
 import socket
@@ -76,8 +77,10 @@ def test_stored_proofs_lead_across_the_switch_to_version_3():
 
 
 def find_free_addresses():
-    with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as api:
-        return [f"127.0.0.1:{server.getsockname()[1]}" for server in (peer, api)]
+    """The host is random, since another test's socket could take a port of 127.0.0.1 before the validator binds it."""
+    host = ".".join(["127", *(str(random.randrange(1, 255)) for _ in range(3))])
+    with socket.create_server((host, 0)) as peer, socket.create_server((host, 0)) as api:
+        return [f"{host}:{server.getsockname()[1]}" for server in (peer, api)]
 
 
 @pytest.fixture
