@@ -60,15 +60,19 @@ A second group of model testers ran the build with the overload fixes, and other
 | Sync and key generation | KB1102, KB1103 | 91 syncs with about 1,600 corrupted replies; false dealings, reviews and coin shares |
 | Fixes of the gateway | Seven, of which four paid twice | 3,000 families under faults and clock steps |
 | Their corrections | Six: one paid twice, and four were regressions | 3,600 families |
+| The last corrections | One paid twice (KB1080), KB1083, KB1084 | 5,520 families; 14,332 payments under faults |
+| Fixes of the core | KB1130, KB1131 | 50,737 accepted transfers in 19 fault schedules; 110 reads of cycles while members joined |
 | Fixes of the operators' bugs | Five remainders | Four runs of random runbooks with 150 faults |
 | Fixes of the client | Seven, of which four were regressions | 931 files under 75 faults |
 | The 204 scripts of earlier testers | No regression. Three show open bugs (KB31, KB637, KB646), and three needed an adapted copy (KB39, KB600, KB692) | 198 pass unchanged |
 
 The checker of the operators' tester reported twelve violations. Three came from a fault that replaced a cold store by another, and eight from its own harness.
 One `pending` transfer never reached the chain. It was probably a resend at its deadline, but that run recorded no deadlines; a rerun with them was clean.
-One fresh network did not become ready within 60 s, and its logs were not kept.
 
-**Every pass over the gateway's claims has found double payments:** 10, 18, 10, 7 and 6 finds in five passes. Each needs a resend whose identifiers differ from its first form, which 0.5.0 always pays twice.
+Three timeouts had no logs: two fresh starts, and one of 84 restarts at a configuration boundary. The restart did not recur in 891 runs, and an occupied port gives the same message.
+The project's tests, which take ports in the testers' range, ran beside it. One of 6,642 further starts failed because a validator got SIGKILL from an unknown sender, on a machine whose process ids wrapped every 20 s.
+
+**Every pass over the gateway's claims has found double payments:** 10, 18, 10, 7, 6 and 3 finds in six passes. Each needs a resend whose identifiers differ from its first form, which 0.5.0 always pays twice.
 
 ### Leads that nobody has run
 
@@ -76,4 +80,6 @@ One fresh network did not become ready within 60 s, and its logs were not kept.
 - Corrupted or slow parts of the settlement totals in a state sync, costly manifests, and a dealer that cheats one slow reviewer.
 - With a round trip of 2.2 s, two restarted validators were nine slots behind and reported `halted` at the end of KB70's script.
 - `statement` does not notice a saved anchor that contradicts its proof; `verify` does.
+- A seal of transfers that were requeued twice makes one batch for each member, and may exceed the limit on small offers (KB1000).
+- `checker/tests/test_access.py` and `tests/gateway/test_example.py` probe an ephemeral port and bind it later. That race failed another test once.
 - The Rust client's own API, systemd, a full index, and the watermark on S3.

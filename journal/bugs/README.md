@@ -205,6 +205,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB1070, KB1072, KB1073](kb1070-many-returns.md) | Many returns took gigabytes or minutes | Partly fixed: KB1072 |
 | [KB1082](kb1082-unpaid-row-is-different.md) | `reconcile --compare` called an unpaid row `different` | Fixed |
 | [KB1083](kb1083-payments-wait-for-a-synchronization.md) | A frozen validator stopped a gateway's payments for 2 s once a minute | Fixed |
+| [KB1084](kb1084-dated-return-changes-its-status.md) | The final status of a dated return can change | Open |
 | [KB1100](kb1100-floor-of-an-abandoned-chain.md) | A floor of an abandoned chain silenced a validator | Fixed |
 | [KB1101](kb1101-revocation-lists-ordered-by-time.md) | A revocation list with an earlier time revoked nothing | Fixed |
 | [KB1102](kb1102-sync-reply-of-empty-columns.md) | A sync reply of empty columns took 22 times its size | Fixed |
@@ -451,7 +452,7 @@ These are also [known issues](../../docs/known-issues.md), which give each trigg
 
 ## Limits that were confirmed
 
-Each was examined again, from its record and not by a new experiment. None halts the chain, loses data or gives a wrong answer.
+Each was examined again, from its record and not by a new experiment. KB100 has since become an open bug with an expected failure.
 
 | Id | Limit | Why it stays |
 |---|---|---|
