@@ -34,3 +34,17 @@ The fixes of overload followed, on a contended host. † marks a run whose virtu
 | | Finalized a second | 13,650, 14,193 | 11,103†, 13,274† |
 
 **A regression with bundles is not excluded.** The first run of `acf525c6` had a p99 of 585 to 613 for 30 s. Then a write took 36 to 82 ms for 15 s, longer than in any run of 0.5.0, and transfers were still unfinished at the end, with most cores idle. That was not traced.
+
+## The second pass of fixes
+
+`delmora bench healthy --signing bundle --duration 20` with 100 validators on 32 cores, alternately. No run had a violation or an unfinished transfer.
+
+| | `f4c36efc` | After the fixes |
+|---|---|---|
+| p99 of four pairs (`d4b9f6a1`), ms | 733, 668, 652, 1,077 | 1,099, 979, 1,081, 591 |
+| p99 of ten pairs (`8895c2dc`), ms | 630, 596, 599, 592, 708, 600, 610, 595, 896, 612 | 593, 590, 595, 656, 635, 597, 603, 608, 1,068, 5,106† |
+| Median p50 of the ten, ms | 430.5 | 429 |
+| Median of the largest memory, MB | 114 | 123 |
+
+The medians of the ten pairs' p99 are equal, at 605 ms. In those pairs, each run near 1 s had fsyncs of 200 ms or more in its last three seconds, on either build.
+The new build had five of the seven runs of 890 ms or more, so **more frequent spikes are not excluded.** The memory was higher in every pair; KB950's index entries are the probable cause.

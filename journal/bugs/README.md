@@ -216,6 +216,7 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB1113](kb1113-one-way-cut-beside-crashes.md) | A one-way cut beside `f` crashes halts the chain | Open |
 | [KB1130](kb1130-replays-of-many-members.md) | Replays with one transfer of each of many banks halted the chain | Fixed |
 | [KB1131](kb1131-old-failure-after-a-return.md) | Coin views begin when a missing validator returns | Fixed |
+| [KB1140](kb1140-power-loss-in-the-first-slot.md) | A power loss of all in a chain's first slot needs `resume` | Open |
 
 ## Open and partly fixed before that release
 

@@ -4,4 +4,4 @@
 - **Cause.** Each lookup awaited the client's periodic request for later configurations, which waits for every endpoint.
 - **Fix.** It awaits only the first. A gateway proves its configuration current before it signs anyway, and the absence rests on the answers of `f + 1` listed validators.
 - **Test.** `a_lookup_does_not_wait_for_a_repeated_synchronization`, and the tester's script.
-- **Cost.** None measured. Other lookups still wait, so a resend can take 2 s once a minute.
+- **Cost.** None measured. Other lookups still wait, so a resend or a status request can take 2 s once a minute.

@@ -171,3 +171,11 @@ fn a_faulty_validator_does_not_hold_back_an_admitted_switch() {
         []
     );
 }
+
+/// KB1140. All hosts lose power while only some have finalized slot 1.
+#[test]
+#[should_panic = "awaiting resume"]
+fn a_power_loss_of_all_in_the_first_slot_needs_no_resume() {
+    let summary = run_campaign(3_002_478..3_002_479, 1, SeedOptions::default());
+    assert_eq!(summary.failures, []);
+}
