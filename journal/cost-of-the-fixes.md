@@ -41,10 +41,10 @@ The fixes of overload followed, on a contended host. † marks a run whose virtu
 
 | | `f4c36efc` | After the fixes |
 |---|---|---|
-| p99 of four pairs (`d4b9f6a1`), ms | 733, 668, 652, 1,077 | 1,099, 979, 1,081, 591 |
+| p99 of four pairs (the product code of `d26bd610` and `d203d3b8`, merged), ms | 733, 668, 652, 1,077 | 1,099, 979, 1,081, 591 |
 | p99 of ten pairs (`8895c2dc`), ms | 630, 596, 599, 592, 708, 600, 610, 595, 896, 612 | 593, 590, 595, 656, 635, 597, 603, 608, 1,068, 5,106† |
 | Median p50 of the ten, ms | 430.5 | 429 |
 | Median of the largest memory, MB | 114 | 123 |
 
-The medians of the ten pairs' p99 are equal, at 605 ms. In those pairs, each run near 1 s had fsyncs of 200 ms or more in its last three seconds, on either build.
+The medians of the ten pairs' p99 are equal, at 605 ms. The two runs near 1 s, one of each build, were slow only in their last three seconds, and their fsyncs' p99 was in the bucket of 200 or 250 ms instead of 15 to 30.
 The new build had five of the seven runs of 890 ms or more, so **more frequent spikes are not excluded.** The memory was higher in every pair; KB950's index entries are the probable cause.
