@@ -52,6 +52,8 @@ Each file has the cost. The older bugs here were reopened, and what remains of a
 | [KB544](kb544-observer-and-its-source.md) | A distant or faulty source held an observer back | Partly fixed |
 | [KB553](kb553-valid-xml-refused.md) | The gateway refused some valid XML | Partly fixed |
 | [KB558](kb558-interrupted-follower.md) | An interrupted Python follower lost a block | Fixed |
+| [KB580 and KB585](kb580-failover-misses-its-first-limits.md) | The failover misses its tests' first limits | Open |
+| [KB583](kb583-authorities-with-one-name.md) | Three authorities with one name can lock out a valid client | Open |
 | [KB600](kb600-rollback-before-the-switch.md) | A rollback just before version 4 forked the chain hash | Partly fixed |
 | [KB601](kb601-init-on-a-volume-with-lost-found.md) | `init` skipped its guard if the volume had `lost+found` | Fixed |
 | [KB602](kb602-runtime-record-at-another-path.md) | The runtime record was ignored at another path | Fixed |
